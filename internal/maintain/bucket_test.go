@@ -305,7 +305,7 @@ func TestAPackThatWentToTheOldBucketIsNotPublishedAfterAMove(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t) // whose packs have no nodes, as if they were in a bucket
 			catalog, l := &moving{w, "s3://old", 7}, w.Record(trunk).Line
-			db := refdb.New(w.Refs, w.Index, catalog)
+			db := refdb.New(w.Refs, w.Cache, catalog)
 			pending := db.NewPendingPack(t.Context(), w.Packs, w.Repo.ID, trunk)
 			defer pending.Close()
 			pending.Write([]byte("a pack"))

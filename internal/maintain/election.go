@@ -171,6 +171,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		scan := func(ctx context.Context) (time.Duration, error) { return s.scanShard(ctx, r) }
 		running.Go(func() { w.repeat(ctx, "expire_pins", s.expirePins) })
 		running.Go(func() { w.repeat(ctx, "expire_refs", s.expireRefs) })
+		running.Go(func() { w.repeat(ctx, "expire_leases", s.expireLeases) })
 		running.Go(func() { w.repeat(ctx, "expire_notes", s.expireNotes) })
 		if w.Webhooks != nil {
 			running.Go(func() { w.Webhooks.Run(ctx, shard) })

@@ -171,7 +171,7 @@ func TestASpoolOnTheNodesLastsUntilItIsClosed(t *testing.T) {
 	t.Parallel()
 	f, data := newFarm(t, "abcabc"), make([]byte, 3<<20)
 	rand.NewChaCha8([32]byte{}).Read(data)
-	spool := refdb.New(f.Refs, f.Index, f).NewSpool(t.Context(), f.Store.Packs, f.Repo.ID, trunk)
+	spool := refdb.New(f.Refs, f.Cache, f).NewSpool(t.Context(), f.Store.Packs, f.Repo.ID, trunk)
 	spool.Write(data)
 	var lease *refdb.Record
 	rpctest.Eventually(t, "the spool has a lease", func() bool {

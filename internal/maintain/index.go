@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -31,10 +30,6 @@ func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error
 	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return !r.Exists() && r.Kind != refdb.FormerLine })
 	consistency := removalConsistency(lines)
 	each(ctx, "index", lines, func(ctx context.Context, r *refdb.Record) (err error) {
-		if r.Line.Shared() {
-			err = errors.Join(batch.Add(ctx, removal(refdb.SharedEntry(r), now)),
-				batch.Add(ctx, removal(refdb.SharedNameEntry(r), now)))
-		}
 		for i := 0; i < len(r.Line.Packs) && err == nil; i++ {
 			err = w.ObjectDB.EachRoot(ctx, r.Line.Packs[i].Location, 0, func(root pack.Root) error {
 				entry := removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now)

@@ -93,5 +93,4 @@ func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) {
 		}
 		return nil
 	})
-	s.renewCopies(ctx, scan.shared.items, false)
 }

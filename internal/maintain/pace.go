@@ -19,9 +19,8 @@ const (
 	scannedPerSecond, scannedPerShardSecond = 20_000, 2_000
 	// A shard scan gives way to requests after so many records.
 	recordsPerYield = 4096
-	// These are what it counts as to ask a node, which in a large cluster takes a new connection, and
-	// to check a line's index entries.
-	scannedPerNode, scannedPerLookup = 100, 50
+	// scannedPerNode is what it counts as to ask a node, which in a large cluster takes a new connection.
+	scannedPerNode = 100
 	// sideBySide is how many small tasks of one scan are under way at a time. They mostly wait, and
 	// they must keep up with pushes even when every call is slow.
 	sideBySide = 64

@@ -164,6 +164,7 @@ func (w *Worker) reclaim(ctx context.Context, grace time.Duration, groups [][]*r
 
 // release deletes the index entries and the packs of records that this worker has removed.
 func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
+	defer w.dropCopies(ctx, removed)
 	var packs []packstore.Location
 	for _, r := range removed {
 		reclaimedRecords.WithLabelValues(r.Kind.String()).Inc()

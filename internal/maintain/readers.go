@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -19,6 +20,15 @@ func (w *Worker) readLeases() *refdb.ReadLeases {
 		return outgrown || failure != nil
 	}
 	return leases
+}
+
+// expireLeases removes those whose readers have gone.
+func (s *shardOwner) expireLeases(ctx context.Context) (time.Duration, error) {
+	lapsed, err := s.ObjectDB.RefDB.LapsedLeases(ctx, s.shard)
+	each(ctx, "remove", groupBySlot(lapsed), func(ctx context.Context, notes []*refdb.Record) error {
+		return s.ObjectDB.RefDB.Remove(ctx, notes...)
+	})
+	return s.pace().tick(), err
 }
 
 // isBeingRead reports whether a pin may have to stay for a slow reader.

@@ -26,7 +26,6 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
@@ -329,36 +328,38 @@ func TestACloneHasItsLeaseWhileItIsPlanned(t *testing.T) {
 	})
 }
 
-// farIndex is an index whose calls take a while. Writes take put longer for every three grace periods since it began.
-type farIndex struct {
-	index.Store
+// farLeases is a ref store whose calls take a while. Writes take put longer for every three grace periods since it began.
+type farLeases struct {
+	refstore.Store
 	get, put time.Duration
 	began    time.Time
 }
 
-func (s farIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
+func (s farLeases) ScanShard(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
+) (map[cluster.Slot]refstore.Fence, error) {
 	wait.For(ctx, s.get)
-	return s.Store.Get(ctx, key, limit)
+	return s.Store.ScanShard(ctx, shard, kind, visit, only...)
 }
 
-func (s farIndex) Put(ctx context.Context, entries ...index.Entry) error {
-	err := s.Store.Put(ctx, entries...)
+func (s farLeases) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	version, err := s.Store.Swap(ctx, txn)
 	wait.For(ctx, s.put*time.Duration(1+int(time.Since(s.began)/(3*grace))))
-	return err
+	return version, err
 }
 
-func TestALeaseOverManySlotsNeverLapsesThoughTheIndexIsSlow(t *testing.T) {
-	for _, far := range []farIndex{{get: grace / 64}, {put: grace}} {
+func TestALeaseOverManySlotsNeverLapsesThoughTheShardsAreSlow(t *testing.T) {
+	for _, far := range []farLeases{{get: 2 * grace}, {put: grace}} {
 		inWorld(t, func(t *testing.T, w *world) {
 			w.SetGrace(grace)
 			pin := *w.Record(trunk)
 			pin.Kind, pin.Packs = refdb.ReplacedPacks, pin.Locations()
 			packs := map[packstore.Name]refdb.Reach{pin.Packs[0].Name: {Line: pin.Line.Name, Position: 1}}
-			for slot := range cluster.Slot(128) {
-				packs[packstore.Name{Slot: slot}] = refdb.Reach{Line: line.New(trunk).Name, Position: 1}
+			for slot := range cluster.Slot(127) {
+				packs[packstore.Name{Slot: slot}] = refdb.Reach{Line: line.New(fmt.Sprint(trunk, slot)).Name, Position: 1}
 			}
-			far.Store, far.began = w.Index, time.Now()
-			_, end := refdb.New(w.Refs, far, w.Cluster).LeaseIfSlow(t.Context(), w.Repo.ID, maps.All(packs))
+			far.Store, far.began = w.Refs, time.Now()
+			_, end := refdb.New(far, w.Cache, w.Cluster).LeaseIfSlow(t.Context(), w.Repo.ID, maps.All(packs))
 			defer end()
 			time.Sleep(grace)
 			for began := time.Now(); time.Since(began) < 23*grace; time.Sleep(grace / 32) {
@@ -452,11 +453,12 @@ func TestASlowLandingOutlastsTheCompactionsOfTrunk(t *testing.T) {
 	})
 }
 
-// slowRefs answers, but too late for a reader who can do with a copy.
+// slowRefs answers for refs, but too late for a reader who can do with a copy.
 type slowRefs struct{ refstore.Store }
 
 func (s slowRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
-	if !wait.For(ctx, time.Second) {
+	isCopy := len(queries) > 0 && queries[0].Key.Kind == refstore.KindCopy
+	if !isCopy && !wait.For(ctx, time.Second) {
 		return slices.Repeat([]refstore.Result{{Err: ctx.Err()}}, len(queries))
 	}
 	return s.Store.Read(ctx, queries...)
@@ -467,12 +469,12 @@ func TestARequestThatACopyKeepsLeadingToNoPackWaitsForTheShard(t *testing.T) {
 		base := w.grow(trunk, 2)
 		w.grow(trunk, 2)
 		wanted, old := w.commit("refs/heads/wanted", base), w.Record(trunk)
-		_, err := w.Store.Compact(t.Context(), old.Line.Name, old.Line.Packs, w.Packs)
+		_, err := w.Gateway(copiesFail{w.Refs}, w.Packs).Store.Compact(t.Context(), old.Line.Name, old.Line.Packs, w.Packs)
 		time.Sleep(time.Second)
 		for _, at := range old.Locations() {
 			err = errors.Join(err, w.Packs.Delete(t.Context(), at))
 		}
-		if err := errors.Join(err, w.Index.Put(t.Context(), refdb.SharedEntry(old))); err != nil {
+		if err != nil {
 			t.Fatal(err)
 		}
 		for _, file := range []string{"new", "file"} {
@@ -605,6 +607,28 @@ func TestAShortGracePeriodStillLeavesAReaderMinutes(t *testing.T) {
 			if kept, err := w.Store.RefDB.ReadLeases().Keep(t.Context(), &pin); kept != want || err != nil {
 				t.Errorf("kept: %t, want %t (%v)", kept, want, err)
 			}
+		}
+	})
+}
+
+func TestOnlyASlowReaderWritesALeaseAndAWorkerRemovesIt(t *testing.T) {
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		leases := func() (n int) {
+			for range w.Store.RefDB.Page(t.Context(), w.Repo.ID, refstore.KindLease, "", 0) {
+				n++
+			}
+			return n
+		}
+		args := protocol.FetchRequest{Wants: []object.ID{w.growLarge(trunk, w.root)}}
+		for held, want := range []int{0, 1} {
+			err := w.fetch(t.Context(), newSlowClient(func() { time.Sleep(time.Duration(held) * grace) }), args)
+			if time.Sleep(grace / 2); err != nil || leases() != want {
+				t.Errorf("a fetch of %d grace periods left %d leases (%v)", held, leases(), err)
+			}
+		}
+		time.Sleep(ages)
+		if leases() > 0 {
+			t.Error("the lease has outlasted its reader")
 		}
 	})
 }

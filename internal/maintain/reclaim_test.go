@@ -81,7 +81,7 @@ func TestASharedLineOutlivesItsRefUntilNoOneBorrowsIt(t *testing.T) {
 		w.remove("refs/heads/fix")
 		time.Sleep(ages)
 		w.expectClean()
-		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 || w.indexed(release) > 0 {
+		if copies := w.copies(); len(copies) != 1 || w.indexed(release) > 0 {
 			t.Errorf("index entries still lead to the release: %d shared lines", len(copies))
 		}
 	})
@@ -248,7 +248,7 @@ func TestLostIndexEntriesAreRebuilt(t *testing.T) {
 				t.Fatalf("%s has %d entries", id, w.indexed(id))
 			}
 		}
-		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 {
+		if copies := w.copies(); len(copies) != 1 {
 			t.Errorf("there are copies of %d shared lines", len(copies))
 		}
 	})
@@ -310,7 +310,7 @@ func TestAReaderLeasesItsPacksBeforeAShorterGracePeriodIsActedOn(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		catalog := shortenedGrace{w, time.Now().Add(time.Minute)}
 		var leased atomic.Bool
-		_, end := refdb.New(w.Refs, w.Index, catalog).LeaseIfSlow(t.Context(), w.Repo.ID, func(func(packstore.Name, refdb.Reach) bool) {
+		_, end := refdb.New(w.Refs, w.Cache, catalog).LeaseIfSlow(t.Context(), w.Repo.ID, func(func(packstore.Name, refdb.Reach) bool) {
 			leased.Store(true)
 		})
 		defer end()

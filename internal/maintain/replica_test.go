@@ -36,7 +36,7 @@ func (s eventful) Census(
 func (f *farm) wipe(refs refstore.Store) *ReplicaRebuild {
 	n := f.nodes.Nodes[0]
 	n.Wipe()
-	return &ReplicaRebuild{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, RefDB: refdb.New(refs, f.Store.Index, f), Disks: n.Packs}
+	return &ReplicaRebuild{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, RefDB: refdb.New(refs, f.Store.Cache, f), Disks: n.Packs}
 }
 
 // compactAway compacts a ref's packs behind the first node's back, and deletes the old ones at once.

@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -36,9 +35,6 @@ type retirement struct {
 	hidden int
 	// forfeited is set in an early retirement, which leaves markers alone. It says which shared lines' grace is cut short.
 	forfeited func(*refdb.Record) bool
-	// copiedIn and copiedAt say when the markers were last copied to the index.
-	copiedIn cluster.Epoch
-	copiedAt time.Time
 	// removals are those of earlier rounds, which go on beside later ones.
 	removals errgroup.Group
 }
@@ -64,9 +60,9 @@ type uses struct {
 	// directories, kept as hashes, have a ref below them.
 	directories map[uint64]bool
 	// shared is every shared line; idle is the markers and former lines that are past their grace.
-	shared  []lineKey
-	idle    []*refdb.Record
-	markers findings[refstore.Key]
+	shared []lineKey
+	idle   []*refdb.Record
+	copies copyUses
 }
 
 func newUses(grace time.Duration) *uses {
@@ -101,9 +97,7 @@ func (t *retirement) actOn(ctx context.Context, u *uses) error {
 		t.marked = nil // They are marked again.
 	}
 	t.removeMarked(ctx, u)
-	if t.copiesAreStale(u) {
-		t.copyMarkers(ctx, u)
-	}
+	t.tendCopies(ctx, u)
 	return errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
 }
 
@@ -119,6 +113,7 @@ func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 		// A restore writes lenders long before their borrowers, and may have begun since the state was read.
 		if !partial[r.Key.Repo] && r.Key.Repo <= state.LastRepo {
 			u.add(r)
+			u.copies.add(t.ObjectDB.RefDB, r)
 		}
 		return nil
 	})
@@ -192,9 +187,6 @@ func (u *uses) add(r *refdb.Record) {
 	if shared {
 		u.shared = append(u.shared, lineKey{r.Key.Repo, r.Line.Name})
 	}
-	if r.Kind == refdb.DirMarker {
-		u.markers.add(r.Key)
-	}
 	isRetirable := shared || r.Kind == refdb.DirMarker
 	switch {
 	case r.Exists():
@@ -246,7 +238,7 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	if len(removing) == 0 {
 		return
 	}
-	// A long line has an index entry for each commit, and hiding must not wait for those. To a later round, this is
+	// Hiding must not wait for the deletion of many packs. To a later round, this is
 	// like another worker that is slow.
 	grace := u.grace
 	t.removals.Go(func() error {
@@ -278,11 +270,11 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 		return ctx.Err()
 	}
 	// A push must be able to borrow trunk even if trunk's shard fails just after this.
-	if watermark.Lines > 0 && !t.renewCopies(ctx, u.shared, false) {
+	if watermark.Lines > 0 && !t.renewCopies(ctx, u.copies.lines, watermark) {
 		return errors.New("shared lines are not retired while a copy of one cannot be renewed")
 	}
 	if watermark.Names > 0 {
-		t.copyMarkers(ctx, u)
+		t.renewCopies(ctx, u.copies.markers.items, watermark)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -296,29 +288,6 @@ func (t *retirement) fenceDelay() time.Duration {
 		return eager.tick()
 	}
 	return t.pace().tick()
-}
-
-// copiesAreStale reports whether the copies of markers are getting old, or a push has raised the watermark past them.
-func (t *retirement) copiesAreStale(u *uses) bool {
-	for _, watermark := range u.watermarks {
-		if watermark.Names > t.copiedIn {
-			return true
-		}
-	}
-	return time.Since(t.copiedAt) > refdb.MarkerCopyTTL/4
-}
-
-// copyMarkers renews the index entries that let a ref be created in a directory while that directory's shard is down.
-func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
-	epoch, batches := t.Refs.Epoch(), slices.Collect(slices.Chunk(u.markers.items, index.EntriesPerPut))
-	copied := eachAtMost(ctx, 1, "index", batches, func(ctx context.Context, keys []refstore.Key) error {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		return t.ObjectDB.RefDB.RenewMarkers(ctx, keys)
-	})
-	if copied == len(batches) {
-		t.copiedIn, t.copiedAt = epoch, time.Now()
-	}
 }
 
 func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record) {

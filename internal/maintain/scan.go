@@ -39,7 +39,6 @@ type shardScan struct {
 	// forBucket are the records that the bucket's owner should look at before its next scan.
 	forBucket findings[*refdb.Record]
 	untidy    findings[compactionRequest]
-	shared    findings[lineKey]
 }
 
 // scanSlots covers as many of the slots as an inventory can hold. It passes examineLine each record that
@@ -88,8 +87,7 @@ func (w *Worker) scanAgainst(
 
 // scanned is what the scan counts as, towards scannedPerSecond.
 func (scan *shardScan) scanned() int {
-	return scan.records + scan.inventory.copies + scannedPerNode*len(scan.inventory.heard) +
-		scannedPerLookup*len(scan.shared.items)
+	return scan.records + scan.inventory.copies + scannedPerNode*len(scan.inventory.heard)
 }
 
 // spareUnreadable keeps the packs of each slot that has an unreadable record, which may name any of them.
@@ -153,9 +151,6 @@ func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
 	scan.checkCopies(r)
 	scan.checkLost(r)
-	if r.Line.Shared() {
-		scan.shared.add(key)
-	}
 	if queue := s.queueFor(r); queue >= 0 {
 		scan.untidy.add(compactionRequest{key, uint64(queue)})
 	}

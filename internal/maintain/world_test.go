@@ -128,7 +128,9 @@ func (w *world) startWorkerWith(p *process, entries index.Store) {
 func (w *world) records() (records []*refdb.Record) {
 	w.t.Helper()
 	_, err := scanAllShards(w.t.Context(), w.Refs, w.State(), func(r *refdb.Record) error {
-		records = append(records, r)
+		if r.Key.Kind != refstore.KindCopy {
+			records = append(records, r)
+		}
 		return nil
 	})
 	if err != nil {

@@ -178,9 +178,8 @@ func (n *node) openRepositories(context.Context) error {
 	if err := errors.Join(durable.Empty(scratch), os.MkdirAll(scratch, 0o700)); err != nil {
 		return fmt.Errorf("emptying the scratch folder: %w", err)
 	}
-	n.refDB = refdb.New(n.refs, n.index, n.catalog)
+	n.refDB = refdb.New(n.refs, cache.NewClient(n.client, n.catalog), n.catalog)
 	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.index, n.cfg.CacheMemoryMiB<<20/3)
-	n.objectDB.Cache = cache.NewClient(n.client, n.catalog)
 	n.objectDB.Keys = n.catalog.Keys
 	n.objectDB.TakeShortcuts(encoded.New(scratch, n.cfg.CheckoutDiskMiB<<20))
 	n.objectDB.ConfirmPack = n.packNodes.Confirm

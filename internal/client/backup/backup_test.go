@@ -389,7 +389,7 @@ func TestARestoreSendsNothingAgainBecauseALeaseWasRenewed(t *testing.T) {
 		w, store := newWorld(t), folder(t.TempDir())
 		w.grow("x/y", "x/y", 1)
 		w.backup(store)
-		job, slow := w.job(store, "copy"), refdb.New(lateAnswers{w.Refs}, w.Index, w.catalog)
+		job, slow := w.job(store, "copy"), refdb.New(lateAnswers{w.Refs}, w.Cache, w.catalog)
 		job.Cluster = &unhooked{transfer.Service{Store: objectdb.NewStore(slow, w.Packs, w.Index, 1<<20), Catalog: w.catalog}}
 		if restored := must(job.Restore(t.Context(), "")); job.Copied.Load() != restored.Bytes {
 			t.Errorf("a restore of %d bytes sent %d", restored.Bytes, job.Copied.Load())

@@ -97,7 +97,7 @@ func TestAWriteOfARestoreThatComesAfterItsEndIsFenced(t *testing.T) {
 	w.backup(store)
 	var paused *refdb.DB
 	w.at(transfer.Finish.Name, 0, func() error {
-		paused = refdb.New(w.Refs, w.Index, frozenCatalog{w.catalog, w.catalog.State()})
+		paused = refdb.New(w.Refs, w.Cache, frozenCatalog{w.catalog, w.catalog.State()})
 		return nil
 	})
 	restored := w.restore(store)

@@ -138,5 +138,8 @@ func Labels(e refstore.Entry) (labels []refstore.Label) {
 			labels = append(labels, label)
 		}
 	}
+	if r.Exists() && r.Line != nil && r.Line.Shared() {
+		labels = append(labels, refstore.Label{Name: refdb.SharedLabel, Time: uint64(max(r.Time.UnixMilli(), 0))})
+	}
 	return labels
 }

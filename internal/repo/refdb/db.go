@@ -16,7 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/wire"
@@ -24,6 +24,7 @@ import (
 
 const (
 	maxCachedCopies  = 8192
+	maxLastCopies    = 256
 	maxCachedMarkers = 1 << 17
 )
 
@@ -33,12 +34,14 @@ var ErrNoLine = errors.New("no such line")
 // DB is the refs of every repository, as one node sees them. It is safe for concurrent use.
 type DB struct {
 	store   refstore.Store
-	index   index.Store
 	catalog cluster.Catalog
+	cache   cache.Cache
 
 	// copies holds recent records of shared lines and of trunks.
 	copies    *otter.Cache[refstore.Key, *recent]
 	copyReads rpc.Timing
+	// lastCopies holds the standby copies of shared lines that this node last wrote.
+	lastCopies *otter.Cache[refstore.Key, *Record]
 	// markers holds the epoch in which each marker was last seen to stand.
 	markers *otter.Cache[refstore.Key, cluster.Epoch]
 	// brokenSeals holds, for each repository whose tags this node has lately moved, when it saw that they could be.
@@ -48,10 +51,11 @@ type DB struct {
 }
 
 // New returns a DB over a store.
-func New(store refstore.Store, idx index.Store, catalog cluster.Catalog) *DB {
+func New(store refstore.Store, shared cache.Cache, catalog cluster.Catalog) *DB {
 	db := &DB{
-		store: refstore.Metered{Store: store}, index: idx, catalog: catalog,
+		store: refstore.Metered{Store: store}, cache: shared, catalog: catalog,
 		copies:      otter.Must(&otter.Options[refstore.Key, *recent]{MaximumSize: maxCachedCopies}),
+		lastCopies:  otter.Must(&otter.Options[refstore.Key, *Record]{MaximumSize: maxLastCopies}),
 		markers:     otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
 		brokenSeals: otter.Must(&otter.Options[cluster.RepoID, brokenSeal]{MaximumSize: maxCachedCopies}),
 	}
@@ -64,6 +68,9 @@ func (db *DB) epoch() cluster.Epoch { return max(db.store.Epoch(), 1) }
 
 // Grace is how long history that no ref reaches is kept.
 func (db *DB) Grace() time.Duration { return db.catalog.State().Grace }
+
+// Cache is the cluster's.
+func (db *DB) Cache() cache.Cache { return db.cache }
 
 // Feed is that of the store's changes.
 func (db *DB) Feed() refstore.Feed { return db.store }

@@ -3,7 +3,7 @@
 //
 // It guarantees that:
 //
-//   - a tip is read linearizably (I4), except by ReadLocal, Trunk, Base and SharedLines, which return copies;
+//   - a tip is read linearizably (I4), except by ReadLocal, Trunk, Base and RecentSharedLines, which return copies;
 //   - an update has one commit point (I3). It is applied, or certainly not, or reported as unknown;
 //   - the refs x and x/y never exist together;
 //   - a swap that takes packs out of a ref's record puts them in a pin, so readers have the grace period.
@@ -31,7 +31,9 @@
 //	resolve.go   finding out what became of a swap whose reply was lost
 //	ticket.go    letting another node make an update, and calling that off
 //	pending.go   a pack that no record names yet, and the pin that keeps it (a WriteLease)
-//	shared.go    copies of shared lines' records, so that a push need not wait for trunk's shard
+//	shared.go    recent records of shared lines, so that a push need not wait for trunk's shard
+//	copies.go    the standby copies of those, and of markers, on other shards
+//	lease.go     the packs that slow readers still need
 //	markers.go   keeping x and x/y apart
 //	namesakes.go keeping a protected branch and a tag of its name apart
 //	seal.go      the tag seal

@@ -3,31 +3,30 @@ package refdb
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"iter"
 	"log/slog"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 // The grace period protects a reader for only so long, and a clone may take hours. So a slow reader takes a read
 // lease on its packs. Workers then put off deleting those that compaction has replaced, and give up none for want of room.
 // Dropped history must go on time, so a grace period after a line has lost its ref, its leases hold only for readers who
 // keep within what other refs borrow. Those who do not give up the packs by themselves, if others keep them from being deleted.
-// A lease is in the index, since its loss can do no more than fail that reader, loudly.
 //
-// Each slot has a set of its leased packs, each with the id of its line. The set also has a *reach* for each position up to
-// which someone reads one of those lines. One more set for each repository says whether there are any at all.
+// A lease is a note in the slot of its packs, beside the pins that it keeps. For each line it has those packs, and the *reach*:
+// the last position that its reader gives out. It is no part of the fence, since its loss can only fail that reader, loudly.
 
 // maxLeaseGraces is for how many grace periods one reader can keep space from being reclaimed (I7).
 // A short grace period makes no clone quicker, so a reader may always have minLeaseSpan.
@@ -35,14 +34,6 @@ const maxLeaseGraces, minLeaseSpan = 24, 4 * time.Minute
 
 // maxLeaseTTL bounds how long packs stay after their reader has gone.
 const maxLeaseTTL = 10 * time.Minute
-
-func anyLeaseKey(repo cluster.RepoID) index.Key {
-	return index.Key{Kind: index.KindReadLease, Repo: repo}
-}
-
-func leaseKey(repo cluster.RepoID, slot cluster.Slot) index.Key {
-	return index.Key{Kind: index.KindReadLease, Repo: repo, Name: string([]byte{byte(slot >> 8), byte(slot)})}
-}
 
 // A Reach is a line, and the last position of it that a reader may give out.
 type Reach struct {
@@ -62,7 +53,7 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs Leased
 		// Only tests have none. In a synctest bubble, timers that are due at once can crash the race detector (go.dev/issue/78156).
 		return ctx, func() {}
 	}
-	l := &lease{db: db, repo: repo, packs: packs, began: time.Now(), grace: grace}
+	l := &lease{db: db, id: newOp(), repo: repo, packs: packs, began: time.Now(), grace: grace}
 	reading = l.withdrawn.From(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	timer := panics.AfterFunc(min(grace/4, time.Second), func() { l.hold(ctx) })
@@ -75,16 +66,19 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs Leased
 // lease is that of one reader.
 type lease struct {
 	db    *DB
+	id    Op
 	repo  cluster.RepoID
 	packs LeasedPacks
 	began time.Time
 	// grace is the period when it began.
 	grace     time.Duration
 	withdrawn packstore.Withdrawn
+	// versions has those of the notes that it has written.
+	versions sync.Map
 }
 
 // hold renews the lease until ctx ends. A renewal waits for nothing else: neither for the request's turn on a core, nor for the
-// search for lapsed packs, which reads a set for each slot. If renewals are slow, each lasts the longer.
+// search for lapsed packs, which reads other shards. If renewals are slow, each lasts the longer.
 func (l *lease) hold(ctx context.Context) {
 	ctx = budget.Exempt(ctx)
 	panics.Go(func() {
@@ -97,7 +91,7 @@ func (l *lease) hold(ctx context.Context) {
 	var slowest time.Duration
 	l.repeat(ctx, func(grace time.Duration) {
 		began := time.Now()
-		if err := l.db.renewLease(ctx, l.repo, l.packs, min(2*grace+4*slowest, maxLeaseTTL)); err != nil {
+		if err := l.renew(ctx, min(2*grace+4*slowest, maxLeaseTTL)); err != nil {
 			slog.DebugContext(ctx, "a read lease was not renewed, and will be later", "error", err)
 		}
 		slowest = max(slowest, time.Since(began))
@@ -116,40 +110,84 @@ func (l *lease) repeat(ctx context.Context, task func(grace time.Duration)) {
 	}
 }
 
-// renewLease makes its calls side by side, and goes on past a failure, since a round must not outlast the lease.
-func (db *DB) renewLease(ctx context.Context, repo cluster.RepoID, packs LeasedPacks, ttl time.Duration) error {
-	entries := index.Batch{Store: db.index}
-	add := func(key index.Key, member string, value []byte) {
-		_ = entries.Add(ctx, index.Entry{Key: key, Member: member, Value: value, Stamp: clock.Now(), TTL: ttl}) // Flush has its error.
+// A note ends with the line that takes it past leaseNoteBytes. Of one renewal's swaps, leaseNotesAtOnce are under way (I7).
+const leaseNoteBytes, leaseNotesAtOnce = 128 << 10, 128
+
+// renew goes on past a failure, so that a dead shard costs the reader no other shard's packs.
+func (l *lease) renew(ctx context.Context, ttl time.Duration) error {
+	var writing panics.Group
+	writing.SetLimit(leaseNotesAtOnce)
+	for key, body := range l.notes(ttl) {
+		writing.Go(func() error { return l.write(ctx, Record{Key: key, Kind: Note, Time: clock.Now(), Body: *body}) })
 	}
-	add(anyLeaseKey(repo), "", nil)
+	return writing.Wait()
+}
+
+// notes returns few for each slot, however many lines the reader has open. Each is named for its first ref.
+func (l *lease) notes(ttl time.Duration) map[refstore.Key]*wire.Writer {
+	notes, open := map[refstore.Key]*wire.Writer{}, map[cluster.Slot]*wire.Writer{}
 	var last Reach
-	for name, reach := range packs {
-		if reach != last {
-			add(leaseKey(repo, name.Slot), reachMember(reach), reach.Line.ID[:])
+	var w *wire.Writer
+	for name, reach := range l.packs {
+		if w == nil || reach != last {
+			slot := refKey(l.repo, reach.Line.Ref).Slot()
+			if w = open[slot]; w == nil || len(*w) > leaseNoteBytes {
+				w = new(wire.Writer)
+				w.Int(int64(ttl))
+				key := refstore.Key{Kind: refstore.KindLease, Repo: l.repo, Name: reach.Line.Ref + "\x00" + string(l.id[:]) + string(reach.Line.ID[:])}
+				notes[key], open[slot] = w, w
+			}
+			w.Bool(true) // A line follows, and then its packs.
+			w.Fixed(reach.Line.ID[:])
+			w.Uint(uint64(reach.Position))
 			last = reach
 		}
-		add(leaseKey(repo, name.Slot), string(name.Nonce[:]), reach.Line.ID[:])
+		w.Bool(false)
+		w.Fixed(name.Nonce[:])
 	}
-	return entries.Flush(ctx)
+	return notes
 }
 
-// reachMember is longer than the member of a pack.
-func reachMember(reach Reach) string {
-	return string(binary.BigEndian.AppendUint32(reach.Line.ID[:], uint32(reach.Position)))
+// write tries again if a worker has removed the note, or the reply to its last renewal was lost.
+func (l *lease) write(ctx context.Context, note Record) error {
+	known, _ := l.versions.Load(note.Key)
+	note.Version, _ = known.(refstore.Version)
+	version, found, err := l.db.swap(ctx, refstore.Txn{Steps: []refstore.Step{note.put()}})
+	if found != nil {
+		note.Version = found[0].Version
+		version, _, err = l.db.swap(ctx, refstore.Txn{Steps: []refstore.Step{note.put()}})
+	}
+	l.versions.Store(note.Key, version)
+	return err
 }
 
-// nearestReach returns the least that any reader goes in a line, or zero if no lease says.
-func nearestReach(leased map[string]line.ID, id line.ID) (nearest line.Position) {
-	for member, of := range leased {
-		if of != id || len(member) != len(id)+4 {
+// leased is what the readers of one slot of a repository hold.
+type leased struct {
+	// packs has the line of each pack, by its nonce.
+	packs map[[12]byte]line.ID
+	// nearest has each line, with the least that any reader goes in it, or zero if no lease says.
+	nearest map[line.ID]line.Position
+}
+
+type repoSlot struct {
+	repo cluster.RepoID
+	slot cluster.Slot
+}
+
+// add takes in a note's body, past its time to live.
+func (s leased) add(in *wire.Reader) {
+	var id line.ID
+	for in.More() {
+		if !in.Bool() {
+			var nonce [12]byte
+			in.Fixed(nonce[:])
+			s.packs[nonce] = id
 			continue
 		}
-		if reach := line.Position(binary.BigEndian.Uint32([]byte(member[len(id):]))); reach > 0 {
-			nearest = min(cmp.Or(nearest, reach), reach)
-		}
+		in.Fixed(id[:])
+		reach, known := line.Position(in.Uint()), s.nearest[id]
+		s.nearest[id] = min(cmp.Or(known, reach), cmp.Or(reach, known))
 	}
-	return nearest
 }
 
 // ReadLeases is the leases as one pass of a worker sees them. What it has read serves for a quarter of the readers' grace,
@@ -159,8 +197,12 @@ type ReadLeases struct {
 	// That takes reading packs, so the caller sets it. If it is nil, no line counts as outgrown.
 	Outgrown func(ctx context.Context, pin *Record) bool
 
-	db   *DB
-	sets map[index.Key]map[string]line.ID
+	db *DB
+	// sets has the leases of the slots that have been read.
+	sets map[repoSlot]leased
+	read cluster.SlotSet
+	// lapsed has the notes that were met past their time.
+	lapsed []*Record
 	// dropped says of a line whether all its readers may be reading history of it that was dropped over a grace period ago.
 	dropped map[LineKey]bool
 	// since is when sets and dropped were last empty.
@@ -170,7 +212,7 @@ type ReadLeases struct {
 
 // ReadLeases reads nothing until it is asked.
 func (db *DB) ReadLeases() *ReadLeases {
-	return &ReadLeases{db: db, sets: map[index.Key]map[string]line.ID{}, dropped: map[LineKey]bool{}, since: time.Now()}
+	return &ReadLeases{db: db, sets: map[repoSlot]leased{}, dropped: map[LineKey]bool{}, since: time.Now()}
 }
 
 // Keep reports whether a lease keeps a pin. After a failure it reads nothing more.
@@ -183,33 +225,30 @@ func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
 	if time.Since(l.since) > l.db.catalog.State().ReadGrace()/4 {
 		clear(l.sets)
 		clear(l.dropped)
-		l.since = time.Now()
+		l.read, l.since = cluster.SlotSet{}, time.Now()
 	}
-	if len(l.set(ctx, anyLeaseKey(repo))) == 0 {
-		return false, l.failure
-	}
-	leased := l.set(ctx, leaseKey(repo, pin.Key.Slot()))
+	leased := l.in(ctx, repo, pin.Key.Slot())
 	if pin.Kind == FormerLine { // The reader may have packs that the line has since replaced, and those go with it.
-		isLeased := slices.Contains(slices.Collect(maps.Values(leased)), pin.Line.ID)
+		_, isLeased := leased.nearest[pin.Line.ID]
 		return isLeased && (early || l.Outgrown(ctx, pin)), l.failure
 	}
 	for _, at := range pin.Packs {
-		if id, ok := leased[string(at.Name.Nonce[:])]; ok {
-			kept := !l.isDropped(ctx, repo, line.Name{Ref: pin.Ref(), ID: id}, leased)
+		if id, ok := leased.packs[at.Name.Nonce]; ok {
+			kept := !l.isDropped(ctx, repo, line.Name{Ref: pin.Ref(), ID: id}, leased.nearest[id])
 			return kept, l.failure
 		}
 	}
 	return false, l.failure
 }
 
-func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name line.Name, leased map[string]line.ID) bool {
+func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name line.Name, nearest line.Position) bool {
 	key := LineKey{repo, name.ID}
 	if _, known := l.dropped[key]; !known && l.failure == nil {
 		r, err := l.db.Line(ctx, repo, name)
 		if err != nil && !errors.Is(err, ErrNoLine) {
 			l.failure = err
 		}
-		l.dropped[key] = err != nil || !l.mayBeRead(r, nearestReach(leased, name.ID))
+		l.dropped[key] = err != nil || !l.mayBeRead(r, nearest)
 		if err == nil && l.mayBeOutgrown(r) {
 			l.dropped[key] = l.dropped[key] && !l.Outgrown(ctx, r)
 		}
@@ -229,7 +268,7 @@ func (l *ReadLeases) withdrawLapsed(ctx context.Context, repo cluster.RepoID, pa
 	var lapsed *Record
 	for name, reach := range packs {
 		if reach != judged {
-			judged, lapsed = reach, l.lapsedAlone(ctx, repo, name.Slot, reach)
+			judged, lapsed = reach, l.lapsedAlone(ctx, repo, reach)
 		}
 		if lapsed != nil && !slices.ContainsFunc(lapsed.Locations(), func(at packstore.Location) bool { return at.Name == name }) {
 			from.Add(name)
@@ -238,8 +277,9 @@ func (l *ReadLeases) withdrawLapsed(ctx context.Context, repo cluster.RepoID, pa
 }
 
 // lapsedAlone returns a line's record, if a reach goes into its dropped history and another reader stops short of that reach.
-func (l *ReadLeases) lapsedAlone(ctx context.Context, repo cluster.RepoID, slot cluster.Slot, reach Reach) *Record {
-	if nearest := nearestReach(l.set(ctx, leaseKey(repo, slot)), reach.Line.ID); nearest == 0 || nearest >= reach.Position {
+func (l *ReadLeases) lapsedAlone(ctx context.Context, repo cluster.RepoID, reach Reach) *Record {
+	nearest := l.in(ctx, repo, refKey(repo, reach.Line.Ref).Slot()).nearest[reach.Line.ID]
+	if nearest == 0 || nearest >= reach.Position {
 		return nil
 	}
 	if r, err := l.db.Line(ctx, repo, reach.Line); err == nil && !l.mayBeRead(r, reach.Position) {
@@ -254,16 +294,43 @@ func (l *ReadLeases) mayBeRead(r *Record, upTo line.Position) bool {
 	return r.Exists() || clock.Since(r.Time) < l.db.Grace() || lends
 }
 
-func (l *ReadLeases) set(ctx context.Context, key index.Key) map[string]line.ID {
-	if l.sets[key] == nil && l.failure == nil {
-		var entries []index.Entry
-		entries, l.failure = l.db.index.Get(ctx, key, index.MaxMembers)
-		l.sets[key] = make(map[string]line.ID, len(entries))
-		for _, entry := range entries {
-			var id line.ID
-			copy(id[:], entry.Value)
-			l.sets[key][entry.Member] = id
-		}
+// in returns the leases of a slot. It reads those of the slot's whole shard at once.
+func (l *ReadLeases) in(ctx context.Context, repo cluster.RepoID, slot cluster.Slot) leased {
+	if !l.read.Has(slot) && l.failure == nil {
+		l.failure = l.scan(ctx, l.db.catalog.State().Owners[slot])
 	}
-	return l.sets[key]
+	if !l.read.Has(slot) && l.failure == nil {
+		l.failure = ErrOutdated // The slot has just moved.
+	}
+	return l.sets[repoSlot{repo, slot}]
+}
+
+func (l *ReadLeases) scan(ctx context.Context, shard cluster.ShardID) error {
+	slots, err := l.db.store.ScanShard(ctx, shard, refstore.KindLease, func(e refstore.Entry) error {
+		note, err := Decode(e)
+		if err != nil {
+			return err
+		}
+		in, at := wire.NewReader(note.Body), repoSlot{e.Key.Repo, e.Key.Slot()}
+		if clock.Earliest().Sub(note.Time) >= time.Duration(in.Int()) {
+			l.lapsed = append(l.lapsed, note)
+			return nil
+		}
+		if l.sets[at].packs == nil {
+			l.sets[at] = leased{map[[12]byte]line.ID{}, map[line.ID]line.Position{}}
+		}
+		l.sets[at].add(in)
+		return nil
+	})
+	for slot := range slots {
+		l.read.Add(slot)
+	}
+	return err
+}
+
+// LapsedLeases returns the notes of a shard whose readers have gone, for a worker to remove.
+func (db *DB) LapsedLeases(ctx context.Context, shard cluster.ShardID) ([]*Record, error) {
+	leases := db.ReadLeases()
+	err := leases.scan(ctx, shard)
+	return leases.lapsed, err
 }

@@ -1,25 +1,18 @@
 package refdb
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"strings"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/internal/support/wire"
 )
-
-// MarkerCopyTTL is how long the copy of a marker is kept, unless it is renewed.
-const MarkerCopyTTL = 7 * 24 * time.Hour
 
 // ClashError reports that a ref cannot be created because another's name is a directory of its own,
 // or the other way round.
@@ -102,7 +95,7 @@ func (db *DB) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
 }
 
 // claimDirectory returns an epoch in which a directory's marker stood. If the marker's shard is slow or down,
-// a copy in the index will do, since the watermark judges a copy as it does this node's own cache.
+// its standby copy will do, since the watermark judges a copy as it does this node's own cache.
 //
 // A directory that is new has no copy, and needs its shard: nothing else knows whether a ref has that name.
 func (db *DB) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
@@ -110,42 +103,14 @@ func (db *DB) claimDirectory(ctx context.Context, key refstore.Key, forRef strin
 	seen, err := db.placeMarker(brief, key, forRef)
 	cancel()
 	if _, clash := errors.AsType[*ClashError](err); err != nil && !clash {
-		copies, _ := db.index.Get(ctx, markerEntry(key, 0).Key, 1) // Without the index there is still the shard.
-		if len(copies) > 0 {
-			if seen := cluster.Epoch(wire.NewReader(copies[0].Value).Uint()); seen >= max(db.watermark.Load().Names, 1) {
-				return seen, nil
+		for _, r := range db.standbys(ctx, key) {
+			if r.Seen >= max(db.watermark.Load().Names, 1) {
+				return r.Seen, nil
 			}
 		}
 		seen, err = db.placeMarker(ctx, key, forRef)
 	}
-	if err == nil {
-		copied := markerEntry(key, seen)
-		copied.Consistency = index.Async // It rides with a later call.
-		_ = db.index.Put(ctx, copied)
-	}
 	return seen, err
-}
-
-func markerEntry(key refstore.Key, seen cluster.Epoch) index.Entry {
-	var value wire.Writer
-	value.Uint(uint64(seen))
-	return index.Entry{
-		Key: index.Key{Kind: index.KindMarker, Repo: key.Repo, Name: key.Name}, Value: value,
-		Stamp: clock.Now(), TTL: MarkerCopyTTL,
-	}
-}
-
-// RenewMarkers reads markers again and copies those that stand, so that the copies outlast a rise of the
-// watermark to any epoch that this node knows.
-func (db *DB) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
-	records, errs := db.read(ctx, keys...)
-	var copies []index.Entry
-	for i, r := range records {
-		if errs[i] == nil && r.Kind == DirMarker && !r.Retiring {
-			copies = append(copies, markerEntry(r.Key, r.Seen))
-		}
-	}
-	return cmp.Or(db.index.Put(ctx, copies...), cmp.Or(errs...))
 }
 
 func (db *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
@@ -161,8 +126,13 @@ func (db *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) 
 		case current.Kind == DirMarker && !current.Retiring:
 			return current.Seen, nil
 		}
-		marker := Record{Key: key, Version: current.Version, Kind: DirMarker, Time: clock.Now()}
-		if _, _, err := db.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put(), {Key: ref}}}); !retryable(err) {
+		marker := Record{Key: key, Version: current.Version, Seen: current.Seen, Kind: DirMarker, Time: clock.Now()}
+		version, _, err := db.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put(), {Key: ref}}})
+		if err == nil {
+			marker.Version = version
+			db.copyWritten(ctx, &marker)
+		}
+		if !retryable(err) {
 			return current.Seen, err
 		}
 	}

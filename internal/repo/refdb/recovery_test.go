@@ -37,7 +37,7 @@ func TestAnUpdateThatWasBuiltBeforeARecoveryTakesNoLostPosition(t *testing.T) {
 	if _, err := c.Store.RefDB.Update(t.Context(), borrowing(2)); !errors.Is(err, refdb.ErrOutdated) {
 		t.Errorf("borrowing a lost position gave %v", err)
 	}
-	worker := refdb.New(c.Refs, c.Index, unaware{c})
+	worker := refdb.New(c.Refs, c.Cache, unaware{c})
 	if _, err := worker.Update(t.Context(), borrowing(2)); !errors.Is(err, refdb.ErrOutdated) {
 		t.Errorf("borrowing it through a node that has not heard of the recovery gave %v", err)
 	}
@@ -75,7 +75,7 @@ func TestNoWriterBorrowsALineThatARecoveryHasMadePrivateAgain(t *testing.T) {
 	built, _ := line.New(stacked).Borrow(shared.Line, shared.Line.Needs(), shared.Line.Covers())
 	c.Recover(refstore.Entry{Key: kept.Key, Value: kept.Encode()})
 
-	for _, db := range []*refdb.DB{c.Store.RefDB, refdb.New(c.Refs, c.Index, unaware{c})} {
+	for _, db := range []*refdb.DB{c.Store.RefDB, refdb.New(c.Refs, c.Cache, unaware{c})} {
 		_, err := db.Update(t.Context(), refdb.Update{From: c.Record(stacked), Tip: tip, Line: built})
 		if !errors.Is(err, refdb.ErrOutdated) {
 			t.Errorf("borrowing it gave %v", err)

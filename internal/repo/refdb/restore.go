@@ -44,12 +44,12 @@ func (db *DB) restore(ctx context.Context, r *Record, pending *PendingPack) erro
 		if err != nil {
 			return err
 		}
-		txn, began := refstore.Txn{Relies: relies, Steps: []refstore.Step{r.put()}}, clock.Now()
+		txn := refstore.Txn{Relies: relies, Steps: []refstore.Step{r.put()}}
 		pending.guard(&txn)
 		r.Seen = db.epoch()
 		var found []*Record
 		if r.Version, found, err = db.swap(ctx, txn); err == nil {
-			db.publish(ctx, began, r)
+			db.publish(ctx, r)
 		}
 		leaseChanged := found != nil && found[0].Version == refstore.Absent
 		if _, fenced := errors.AsType[*refstore.FencedError](err); !fenced && !leaseChanged {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -100,12 +99,11 @@ func (db *DB) replace(ctx context.Context, r Record) (*Record, error) {
 
 func (db *DB) replaceRelying(ctx context.Context, r Record, relies refstore.Fence) (_ *Record, err error) {
 	r.Seen = db.epoch()
-	began := clock.Now()
 	r.Version, _, err = db.swap(ctx, refstore.Txn{Relies: relies, Steps: []refstore.Step{r.put()}})
 	if err != nil {
 		return nil, err
 	}
-	db.publish(ctx, began, &r)
+	db.publish(ctx, &r)
 	return &r, nil
 }
 

@@ -195,11 +195,10 @@ func (db *DB) amendLine(
 		}
 		txn.Steps = slices.Insert(txn.Steps, 0, next.put())
 		next.Seen = db.epoch()
-		began := clock.Now()
 		version, found, err := db.swap(ctx, *txn)
 		if err == nil {
 			next.Version = version
-			db.publish(ctx, began, &next)
+			db.publish(ctx, &next)
 			return &next, nil
 		}
 		if _, fenced := errors.AsType[*refstore.FencedError](err); fenced {

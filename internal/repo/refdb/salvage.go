@@ -38,12 +38,11 @@ func (db *DB) Repin(ctx context.Context, u Update) error {
 		next.Key, next.Version, next.Seen = pinKey(old.Key.Repo, old.Ref(), built.ID), refstore.Absent, old.Seen
 		next.Line = built
 		txn.Steps = append([]refstore.Step{old.put(), next.put()}, txn.Steps...)
-		began := clock.Now()
 		version, found, err := db.swap(ctx, txn)
 		switch _, fenced := errors.AsType[*refstore.FencedError](err); {
 		case err == nil:
 			old.Version, next.Version = version, version
-			db.publish(ctx, began, &old, &next)
+			db.publish(ctx, &old, &next)
 			return nil
 		case fenced:
 			return ErrOutdated

@@ -3,20 +3,18 @@ package refdb
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/internal/support/wire"
 )
 
 const (
@@ -24,11 +22,10 @@ const (
 	// wrong about no position, though it may name packs that have since been compacted or cut away.
 	CopyTTL = time.Second
 	// minCopyTimeout is how long anyone waits for another ref's shard when a copy would do, unless such reads are usually slower.
-	// The copies in the index cost far more to read than a record does.
 	minCopyTimeout = 50 * time.Millisecond
 )
 
-// MaxSharedLines is how many of a repository's shared lines SharedLines returns.
+// MaxSharedLines is how many of a repository's shared lines RecentSharedLines returns.
 var MaxSharedLines = limit.Of(256, 3)
 
 // recent is a copy of a record.
@@ -83,7 +80,7 @@ func (db *DB) KnownShared(repo cluster.RepoID, ref string) bool {
 // Trunk returns a recent record of a repository's trunk, without waiting long for its shard.
 func (db *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 	key := refKey(repo.ID, repo.Trunk)
-	return db.recent(ctx, repo.ID, []refstore.Key{key},
+	return db.recent(ctx, []refstore.Key{key},
 		func(r *Record) bool { return r.Key == key },
 		func(ctx context.Context) (*Record, error) { return db.Read(ctx, repo.ID, repo.Trunk) })
 }
@@ -120,7 +117,7 @@ func (db *DB) CachedBase(ctx context.Context, repo cluster.RepoID, base line.Bas
 func (db *DB) recentLine(
 	ctx context.Context, repo cluster.RepoID, name line.Name, usable func(*Record) bool,
 ) (*Record, error) {
-	return db.recent(ctx, repo, []refstore.Key{refKey(repo, name.Ref), pinKey(repo, name.Ref, name.ID)},
+	return db.recent(ctx, lineKeys(repo, name),
 		func(r *Record) bool { return r.has(name) && usable(r) },
 		func(ctx context.Context) (*Record, error) { return db.Line(ctx, repo, name) })
 }
@@ -128,7 +125,7 @@ func (db *DB) recentLine(
 // recent returns a usable record under one of the keys: a cached copy if it is young, the truth if
 // its shard is quick, and otherwise the bestCopy. With none, it waits for the truth.
 func (db *DB) recent(
-	ctx context.Context, repo cluster.RepoID, keys []refstore.Key,
+	ctx context.Context, keys []refstore.Key,
 	usable func(*Record) bool, read func(context.Context) (*Record, error),
 ) (*Record, error) {
 	var spare recent
@@ -142,13 +139,12 @@ func (db *DB) recent(
 		}
 	}
 	began := time.Now()
-	usualWait := min(max(minCopyTimeout, db.copyReads.HedgeAfter()), timeouts.Optional)
-	brief, cancel := context.WithTimeout(ctx, max(usualWait, patience))
+	brief, cancel := context.WithTimeout(ctx, max(db.usualWait(), patience))
 	r, err := read(brief)
 	cancel()
 	db.copyReads.Observe(min(time.Since(began), timeouts.Optional))
 	if err != nil && !errors.Is(err, ErrNoLine) {
-		if best := db.bestCopy(ctx, repo, spare, usable); best.record != nil {
+		if best := db.bestCopy(ctx, keys, spare, usable); best.record != nil {
 			db.keep(best.record, best.confirmed)
 			return best.record, nil
 		}
@@ -160,16 +156,24 @@ func (db *DB) recent(
 	return r, err
 }
 
-// bestCopy returns the latest usable record among a cached one and the copies in the index, if any. Workers renew those
-// when they hide history or delete packs. No one renews a cached copy, so by itself it serves only for the readers' grace.
-func (db *DB) bestCopy(ctx context.Context, repo cluster.RepoID, cached recent, usable func(*Record) bool) (best recent) {
+// usualWait is how long anyone waits for a shard that they can do without.
+func (db *DB) usualWait() time.Duration {
+	return min(max(minCopyTimeout, db.copyReads.HedgeAfter()), timeouts.Optional)
+}
+
+// lineKeys returns the two keys that may have a line: its ref's, and the pin's that takes it over.
+func lineKeys(repo cluster.RepoID, name line.Name) []refstore.Key {
+	return []refstore.Key{refKey(repo, name.Ref), pinKey(repo, name.Ref, name.ID)}
+}
+
+// bestCopy returns the later of a cached record and its standby copy, if either is usable. Workers renew a standby copy
+// when they hide history or delete packs. No one renews a cached one, so by itself it serves only for the readers' grace.
+func (db *DB) bestCopy(ctx context.Context, keys []refstore.Key, cached recent, usable func(*Record) bool) (best recent) {
 	if time.Since(cached.confirmed) < db.catalog.State().ReadGrace() {
 		best = cached
 	}
-	indexed, _ := db.SharedLines(ctx, repo) // without the index there is still best, or the shard
-	for _, r := range indexed {
-		mayServe := !db.void(r) && usable(r)
-		if mayServe && (best.record == nil || r.Version > best.record.Version) {
+	if copies := db.standbys(ctx, keys...); len(copies) > 0 {
+		if r := copies[len(copies)-1]; usable(r) && (best.record == nil || r.Version > best.record.Version) {
 			best = recent{record: r}
 		}
 	}
@@ -185,96 +189,68 @@ func (db *DB) Forget(repo cluster.RepoID, name line.Name) {
 	db.copies.Invalidate(pinKey(repo, name.Ref, name.ID))
 }
 
-// SharedLines returns copies of the records of a repository's most recently used shared lines. They
-// come from the index, so they may be old, and some may be missing.
-func (db *DB) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
-	entries, err := db.index.Get(ctx, index.Key{Kind: index.KindShared, Repo: repo}, MaxSharedLines)
-	var records []*Record
-	for _, entry := range entries {
-		in := wire.NewReader(entry.Value)
-		seen := cluster.Epoch(in.Uint())
-		e := refstore.Entry{Key: refstore.Key{Kind: refstore.Kind(in.Byte()), Repo: repo, Name: in.Text()}}
-		e.Version, e.Value = refstore.Version(in.Uint()), in.Rest()
-		if r, err := Decode(e); err == nil && r.shared() {
-			r.Seen = seen
-			records = append(records, r)
-		}
-	}
-	return records, err
+// SharedNames names the shared lines that were last written, as far as the cache remembers.
+func (db *DB) SharedNames(ctx context.Context, repo cluster.RepoID) []line.Name {
+	return NamesIn(db.cache.Get(ctx, cache.Key{Kind: cache.KindShared, Repo: repo})[0])
 }
 
-// RecentSharedLines is SharedLines, but gives the truth of each line whose shard answers soon, and none that is gone.
-func (db *DB) RecentSharedLines(ctx context.Context, repo cluster.RepoID) []*Record {
-	indexed, _ := db.SharedLines(ctx, repo) // A search of them proves nothing anyway.
-	names := make([]line.Name, len(indexed))
-	for i, r := range indexed {
-		names[i] = r.Line.Name
-	}
-	brief, cancel := context.WithTimeout(ctx, timeouts.Probe)
-	defer cancel()
-	records, errs := db.Lines(brief, repo, names)
-	for i, err := range errs {
-		if err != nil && !errors.Is(err, ErrNoLine) && !db.void(indexed[i]) {
-			records[i] = indexed[i]
-		}
-	}
-	return slices.DeleteFunc(records, func(r *Record) bool { return r == nil || !r.shared() })
+// NameEntry is a line's name as a member of a set in the cache.
+func NameEntry(key cache.Key, name line.Name) cache.Entry {
+	return cache.Entry{Key: key, Member: string(name.ID[:]), Value: []byte(name.Ref)}
 }
 
-// SharedNames names every shared line that the index knows of, the most recently used first.
-func (db *DB) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
-	entries, err := db.index.Get(ctx, index.Key{Kind: index.KindSharedName, Repo: repo}, index.MaxMembers)
-	names := make([]line.Name, len(entries))
-	for i, entry := range entries {
+// NamesIn undoes NameEntry.
+func NamesIn(set []cache.Entry) []line.Name {
+	names := make([]line.Name, len(set))
+	for i, entry := range set {
 		copy(names[i].ID[:], entry.Member)
 		names[i].Ref = string(entry.Value)
 	}
-	return names, err
+	return names
 }
 
-// SharedNameEntry is the index entry by which a search finds a shared line.
-func SharedNameEntry(r *Record) index.Entry {
-	return index.Entry{
-		Key:    index.Key{Kind: index.KindSharedName, Repo: r.Key.Repo},
-		Member: string(r.Line.ID[:]), Value: []byte(r.Line.Ref), Stamp: clock.Now(),
+// RecentSharedLines returns the records of the first SharedNames, or their standby copies where a shard is slow.
+func (db *DB) RecentSharedLines(ctx context.Context, repo cluster.RepoID) []*Record {
+	names := db.SharedNames(ctx, repo)
+	names = names[:min(len(names), MaxSharedLines)]
+	brief, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	defer cancel()
+	records, errs := db.Lines(brief, repo, names)
+	var unread []refstore.Key
+	for i, err := range errs {
+		if err != nil && !errors.Is(err, ErrNoLine) {
+			unread = append(unread, lineKeys(repo, names[i])...)
+		}
 	}
+	return slices.DeleteFunc(append(records, db.standbys(ctx, unread...)...), func(r *Record) bool { return r == nil || !r.shared() })
 }
 
-// SharedEntry is the index entry that lets others find a shared line while its shard is down.
-func SharedEntry(r *Record) index.Entry {
-	var w wire.Writer
-	w.Uint(uint64(r.Seen))
-	w.Byte(byte(r.Key.Kind))
-	w.Text(r.Key.Name)
-	w.Uint(uint64(r.Version))
-	w.Fixed(r.Encode())
-	return index.Entry{
-		Key:    index.Key{Kind: index.KindShared, Repo: r.Key.Repo},
-		Member: string(r.Line.ID[:]), Value: w, Stamp: clock.Now(),
+// SharedLabel is that of every ref whose line is shared. No owner has it, since no credential has an empty name.
+var SharedLabel = xxhash.Sum64String("\n")
+
+// SharedRefs asks every shard for the refs whose lines are shared, and returns the latest of those to move.
+func (db *DB) SharedRefs(ctx context.Context, repo cluster.RepoID, limit int) (refs []string, _ error) {
+	found, err := db.Labelled(ctx, refstore.LabelQuery{
+		Repo: repo, Name: SharedLabel, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: limit, Partial: true,
+	})
+	for _, ref := range slices.SortedFunc(slices.Values(found), refstore.LatestFirst) {
+		refs = append(refs, ref.Key.Name)
 	}
+	return refs, err
 }
 
-// publish makes records that were just written known: to this node, and if shared, to all. Their copies are stamped
-// with a time before the swap. So they lose to those of every later swap, however long this writer has been paused.
-func (db *DB) publish(ctx context.Context, beforeSwap time.Time, records ...*Record) {
-	var entries []index.Entry
+// publish makes records that were just written known: to this node, and if shared, to all.
+func (db *DB) publish(ctx context.Context, records ...*Record) {
 	for _, r := range records {
 		if _, cached := db.copies.GetIfPresent(r.Key); cached || r.shared() {
 			db.remember(r)
 		}
 		if r.shared() {
-			entry, name := SharedEntry(r), SharedNameEntry(r)
-			entry.Stamp, name.Stamp = beforeSwap, beforeSwap
-			entries = append(entries, entry, name)
+			db.cache.Post(NameEntry(cache.Key{Kind: cache.KindShared, Repo: r.Key.Repo}, r.Line.Name))
 		}
-	}
-	if len(entries) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeouts.Optional)
-	defer cancel()
-	if err := db.index.Put(ctx, entries...); err != nil {
-		slog.DebugContext(ctx, "the copy of a shared line's record was not saved", "error", err)
+		if r.NeedsCopy() {
+			db.copyWritten(ctx, r)
+		}
 	}
 }
 

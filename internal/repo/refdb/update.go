@@ -85,7 +85,6 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			return nil, err
 		}
 		u.Ticket.guard(&txn)
-		began := clock.Now()
 		version, found, err := db.swapPastSeal(ctx, txn, u, op)
 		var fenced *refstore.FencedError
 		switch {
@@ -102,7 +101,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			if !written[0].Exists() {
 				written[0].Version = refstore.Absent
 			}
-			db.publish(ctx, began, written...)
+			db.publish(ctx, written...)
 			return written[0], nil
 		case errors.Is(err, refstore.ErrNoSideload):
 			if _, err := u.PendingPack.Commit(); err != nil {

@@ -16,7 +16,7 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 )
 
-// The index has an entry for every root, but not for every tree and blob. A search for those scans the lines that a partial
+// The shards can find every root, but not every tree and blob. A search for those scans the lines that a partial
 // clone may have done without: the shared ones, those of its notes (noted.go), and those that it is listed.
 
 const (
@@ -31,16 +31,29 @@ var maxScannedKeys = 1 << 15
 
 var errClosing = fmt.Errorf("%w: this node is stopping, and cannot search so many branches", admit.ErrOverloaded)
 
-// onSharedLines reads each line's own record, as the copy in its index entry may be too old to hold the id.
+// onSharedLines searches those that the cache remembers.
 func (s *search) onSharedLines(ctx context.Context) error {
-	if s.isAfterACommit() && s.failure == nil { // The index has answered, and would have named its line.
+	if s.isAfterACommit() && s.failure == nil { // Its line would have been named.
 		return nil
 	}
-	names, err := s.reader.RefDB.SharedNames(ctx, s.Repo.ID)
+	names := s.reader.RefDB.SharedNames(ctx, s.Repo.ID)
+	return s.scan(ctx, names[:min(len(names), s.maxScanned())])
+}
+
+// onEverySharedRef makes up for a cache that has forgotten where a partial clone's files are.
+func (s *search) onEverySharedRef(ctx context.Context) error {
+	if s.isAfterACommit() {
+		return nil
+	}
+	refs, err := s.reader.RefDB.SharedRefs(ctx, s.Repo.ID, s.maxScanned())
 	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}
-	return s.scan(ctx, names[:min(len(names), s.maxScanned())])
+	names := make([]line.Name, len(refs))
+	for i, ref := range refs {
+		names[i].Ref = ref
+	}
+	return s.scan(ctx, names)
 }
 
 // isAfterACommit reports whether the search is for wants with no filter. What those lack is nearly always a commit, and mistyped.

@@ -96,7 +96,7 @@ func (s *session) copyGap(ctx context.Context, remembered *idSet) (*plan, error)
 	spans := s.gap.spans()
 	if s.filter.trees {
 		var err error
-		if c.rootsOnly, err = s.indexTrees(ctx, spans); err != nil {
+		if c.rootsOnly, err = s.noteTrees(ctx, spans); err != nil {
 			return nil, err
 		}
 	}

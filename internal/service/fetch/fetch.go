@@ -42,7 +42,6 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/recent"
@@ -89,7 +88,6 @@ type Mirror interface {
 // Fetcher serves fetches of every repository. It is safe for concurrent use.
 type Fetcher struct {
 	store      *objectdb.Store
-	toll       *index.Toll
 	encoder    *encoder
 	scratchDir string
 	closing    <-chan struct{}
@@ -116,7 +114,7 @@ type Fetcher struct {
 // New returns a Fetcher that reads from store, which must have Checkouts.
 func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
-		store: store, toll: index.NewToll(store.Index), encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
+		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		closing:  config.Closing,
 		cores:    make(chan struct{}, max(1, cores.Count/2)),
 		planners: admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
@@ -214,15 +212,14 @@ type session struct {
 
 	// privateRoots is filled in at its first use.
 	privateRoots map[object.ID][]objectdb.Span
-	// unindexed are entries on their way to the index.
-	unindexed index.Batch
+	// notes are on their way to the cache.
+	notes notes
 }
 
 // open resolves a request's wants and its shallow boundary.
 func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Reader, usage *usage) (*session, error) {
 	defer usage.release(ctx)
 	s := &session{Request: request, fetcher: f, reader: reader, usage: usage, gap: newGap()}
-	s.unindexed.Store = reader.Index
 	s.thin = s.Args.ThinPack && (s.Args.Filter == "" || s.Args.OfsDelta) // see offsets.go
 	s.offsets = needsOffsets(s.Args)
 	var err error
@@ -256,11 +253,8 @@ func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.flushIndex(ctx)
-	if err == nil {
-		s.leaveNotes(ctx)
-		err = p.spillIfLarge(ctx, s.usage, s.fetcher.scratchDir)
-	}
+	s.leaveNotes(ctx)
+	err = p.spillIfLarge(ctx, s.usage, s.fetcher.scratchDir)
 	if err == nil {
 		err = s.usage.settle(ctx, p.dropNumbers())
 	}

@@ -46,8 +46,7 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 // reconnect goes to a gateway with nothing cached, which has other stores if they are given.
 func (w *world) reconnect(packs packstore.Store, lookups index.Store) *objectdb.Store {
 	w.Store.Index = lookups // for the indexer
-	store := objectdb.NewStore(refdb.New(w.Refs, lookups, w), packs, lookups, 64<<20)
-	store.Cache = w.Cache
+	store := objectdb.NewStore(refdb.New(w.Refs, w.Cache, w), packs, lookups, 64<<20)
 	store.TakeShortcuts(encoded.New(w.t.TempDir(), encoded.DefaultBytes))
 	w.fetcher = fetch.New(store, fetch.Config{LinkKey: linkKey})
 	return store

@@ -32,7 +32,7 @@ func parseFilter(spec string) (filter, error) {
 	case spec == "blob:none", spec == "tree:1", spec == "object:type=tree":
 		return filter{blobs: true}, nil
 	case kind == "tree", kind == "sparse", spec == "object:type=blob":
-		return filter{}, nil // the index knows nothing of paths
+		return filter{}, nil // packs know nothing of paths
 	case kind == "blob" && strings.HasPrefix(value, "limit="):
 		if bytes, ok := parseSize(value[len("limit="):]); ok {
 			return filter{blobs: true, blobBytes: bytes}, nil
@@ -84,7 +84,7 @@ func (f filter) excludes(t object.Type, size int64) bool {
 	return f.concerns(t) && (t == object.TypeTree || size >= f.blobBytes)
 }
 
-// omits reports whether an entry stays out of the pack. For the trees of private lines see index.go.
+// omits reports whether an entry stays out of the pack. For the trees of private lines see noted.go.
 func (f filter) omits(e objectdb.Entry, kept *lasting) bool {
 	return f.excludes(e.Type, e.Size) && e.Position <= kept.upTo(e.Line)
 }

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -16,7 +17,7 @@ import (
 func (f *Fetcher) asPartialClone(request Request, reader *objectdb.Reader, wants ...object.ID) *session {
 	request.Args = &protocol.FetchRequest{Wants: wants, Filter: "blob:none"}
 	s := &session{Request: request, fetcher: f, reader: reader, filter: filter{blobs: true}, gap: newGap()}
-	s.usage, s.unindexed.Store = &usage{planners: f.planners, caller: request.Caller, long: request.Long}, reader.Index
+	s.usage = &usage{planners: f.planners, caller: request.Caller, long: request.Long}
 	return s
 }
 
@@ -35,17 +36,14 @@ func (f *Fetcher) Find(ctx context.Context, request Request, reader *objectdb.Re
 	return s.wants[0].scope(ctx)
 }
 
-// NoteContent lets Find reach the trees and blobs of a scope among any number of refs. Those of a small branch are noted
-// one by one, for every caller. A large one is noted as a whole, for this caller.
+// NoteContent lets Find reach the trees and blobs of a scope among any number of refs. Its lines are noted for this caller,
+// and the content of the small ones for every caller.
 func (f *Fetcher) NoteContent(ctx context.Context, request Request, reader *objectdb.Reader, scope objectdb.Scope) {
 	s := f.asPartialClone(request, reader)
+	scope = s.besideTrunk(scope)
 	for _, span := range scope {
-		if span.Last == 0 || span.Line.Ref == s.Repo.Trunk {
-			continue
-		}
-		if roughEntries(span) > int64(filesPerStep) || s.noteFiles(ctx, span) != nil {
-			s.wants = append(s.wants, want{line: span.Line})
-		}
+		s.wants = append(s.wants, want{line: span.Line})
 	}
+	s.noteFiles(ctx, slices.DeleteFunc(scope, func(span objectdb.Span) bool { return roughEntries(span) > int64(maxNotedFiles) }))
 	s.leaveNotes(ctx)
 }

@@ -11,14 +11,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
@@ -197,15 +196,6 @@ func (w *world) crowd() {
 	}
 }
 
-// forgetSharing has other lines shared, which push a line's name out of the index.
-func (w *world) forgetSharing(ref string) {
-	others := slices.Repeat([]index.Entry{refdb.SharedNameEntry(w.Record(ref))}, index.MaxMembers)
-	for i := range others {
-		others[i].Member, others[i].Stamp = fmt.Sprint(i), others[i].Stamp.Add(time.Second)
-	}
-	must(0, w.Index.Put(w.t.Context(), others...))
-}
-
 func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *testing.T) {
 	const quiet = agents + "quiet"
 	w := newWorld(t, 0)
@@ -213,22 +203,21 @@ func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *te
 	w.crowd()
 	tip := w.commit(quiet, pushtest.Files{"file": "quiet"}, base)
 	w.share(quiet)
-	w.forgetSharing(quiet)
-	w.reconnect(w.Packs, withoutFiles{w.Index})
 	for _, asker := range []admit.Caller{{Credential: "old", User: "other"}, {Credential: "renewed", User: "ci"}} {
 		c := w.newClone()
 		c.filter, w.caller = "blob:none", admit.Caller{Credential: "old", User: "ci"}
 		c.fetchRefs(quiet)
 		w.caller = asker
+		w.Cache.Lose()
 		c.fill(w.treeOf(tip))
 	}
 }
 
-// withoutFiles is an index that loses the notes of trees and blobs.
-type withoutFiles struct{ index.Store }
+// withoutFiles is a cache that loses the notes of trees and blobs.
+type withoutFiles struct{ cache.Cache }
 
-func (w withoutFiles) Put(ctx context.Context, entries ...index.Entry) error {
-	return w.Store.Put(ctx, slices.DeleteFunc(slices.Clone(entries), func(e index.Entry) bool { return e.Key.Kind == index.KindTree })...)
+func (w withoutFiles) Put(ctx context.Context, entries ...cache.Entry) {
+	w.Cache.Put(ctx, slices.DeleteFunc(slices.Clone(entries), func(e cache.Entry) bool { return e.Key.Kind == cache.KindContent })...)
 }
 
 // cloneOfAnOrphanedStack returns a partial clone of a branch whose files it was denied as those of a shared topic,
@@ -252,7 +241,7 @@ func cloneOfAnOrphanedStack(w *world, filter string) (c *clone, trees []object.I
 func TestPartialCloneOfACrowdedRepositoryFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
 	for _, filter := range []string{"blob:none", "tree:0"} {
 		w := newWorld(t, 0)
-		w.reconnect(w.Packs, withoutFiles{w.Index})
+		w.reconnect(w.Packs, w.Index).Cache = withoutFiles{w.Cache}
 		c, trees := cloneOfAnOrphanedStack(w, filter)
 		c.fill(trees...)
 	}
@@ -281,27 +270,26 @@ func TestPartialCloneAmongACrowdFindsTheFilesOfALongLineUnderNewNames(t *testing
 	last := w.author.Tree(pushtest.Files{"last": "past the first step"})
 	w.push(quiet, w.author.CommitTree(last, w.tips[quiet]), w.tips[quiet])
 	w.share(quiet)
-	w.forgetSharing(quiet)
 	c := w.newClone()
 	c.filter = "blob:none"
 	c.fetchRefs(quiet)
+	w.Cache.Lose()
 	c.caller = admit.Caller{Credential: "renewed", User: "renamed"}
 	c.fill(last)
 }
 
-// writesOf counts the entries that are written to an index, and fails to write them if it is full.
+// writesOf counts the entries that are written to a cache, and drops them if it is full.
 type writesOf struct {
-	index.Store
+	cache.Cache
 	full    bool
 	entries int
 }
 
-func (w *writesOf) Put(ctx context.Context, entries ...index.Entry) error {
-	if w.full {
-		return index.ErrUnavailable
+func (w *writesOf) Put(ctx context.Context, entries ...cache.Entry) {
+	if !w.full {
+		w.entries += len(entries)
+		w.Cache.Put(ctx, entries...)
 	}
-	w.entries += len(entries)
-	return w.Store.Put(ctx, entries...)
 }
 
 func TestTheFilesOfASharedLineAreNotedOnceAndNoFetchDependsOnThat(t *testing.T) {
@@ -311,8 +299,8 @@ func TestTheFilesOfASharedLineAreNotedOnceAndNoFetchDependsOnThat(t *testing.T) 
 	}
 	w.commit(topic, files, w.edit(trunk, "README", 0))
 	w.share(topic)
-	writes := &writesOf{Store: w.Index}
-	w.reconnect(w.Packs, writes)
+	writes := &writesOf{Cache: w.Cache}
+	w.reconnect(w.Packs, w.Index).Cache = writes
 	clone := func(full bool) (entries int) {
 		writes.full, writes.entries = full, 0
 		c := w.newClone()

@@ -4,145 +4,91 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
+	"sync"
 
-	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// A partial clone later asks for a file by its id alone. A large repository has too many refs to search them all, but only
-// those that the clone has fetched matter. So its fetches leave notes in the index: the commit of each file that it may lack,
-// for each shared line but trunk's, and the refs that it fetched, under its credential and under its user name.
+// A partial clone later asks for a tree or a file by its id alone. So its fetches leave notes in the cache: the commit of each
+// that it may lack, unless that is trunk's, and the refs that it fetched, under its credential and under its user name.
+// A note only shortens the search. Without it, a root tree is located as a commit is, and a file is on a shared line (content.go).
 
 // maxNotedRefs is the most wants for which one fetch leaves notes. More than that come from a listing, whose refs are
 // searched anyway, and would crowd the others out.
-const maxNotedRefs = index.MaxMembers / 4
+const maxNotedRefs = cache.MaxMembers / 2
 
-// filesPerStep is about how many files of a line are noted before the next fetch is told how far that has got.
-var filesPerStep = limit.Of(1<<14, 64)
+// notesPerPut is how many notes are written at a time. One fetch notes at most about maxNotedFiles, so that a large
+// line does not flush the cache.
+var notesPerPut, maxNotedFiles = limit.Of(1024, 3), limit.Of(1<<15, 64)
 
-// leaveNotes waits for the notes of a partial clone, whose next request comes at once and may need them. A note only
-// shortens a search, so the fetch goes on without any that cannot be written.
-func (s *session) leaveNotes(ctx context.Context) {
-	if len(s.wants) > maxNotedRefs {
-		return
-	}
-	for _, note := range s.refNotes(ctx) {
-		if s.index(ctx, note) != nil {
-			return
-		}
-	}
-	if s.filter.blobs && slices.ContainsFunc(s.wants, func(w want) bool { return !w.content }) {
-		spans := slices.DeleteFunc(slices.Clone(s.gap.needed), func(span objectdb.Span) bool {
-			return !span.Line.Shared() || span.Line.Ref == s.Repo.Trunk || span.Last == 0
-		})
-		for _, span := range spans {
-			if s.noteFiles(ctx, span) != nil {
-				break
-			}
-		}
-	}
-	_ = s.flushIndex(ctx)
+// notes is safe for concurrent use.
+type notes struct {
+	mu      sync.Mutex
+	entries []cache.Entry
 }
 
-func (s *session) noteKey(format string, args ...any) index.Key {
-	return index.Key{Kind: index.KindFetched, Repo: s.Repo.ID, Name: fmt.Sprintf(format, args...)}
+// take returns the entries once there are so many.
+func (n *notes) take(least int, more ...cache.Entry) (full []cache.Entry) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.entries = append(n.entries, more...); len(n.entries) >= least {
+		full, n.entries = n.entries, nil
+	}
+	return full
+}
+
+// leaveNote writes a note by the end of leaveNotes.
+func (s *session) leaveNote(ctx context.Context, note cache.Entry) {
+	if full := s.notes.take(notesPerPut, note); len(full) > 0 {
+		s.fetcher.store.Cache.Put(ctx, full...)
+	}
+}
+
+// leaveNotes waits for the notes of a partial clone, whose next request comes at once.
+func (s *session) leaveNotes(ctx context.Context) {
+	if s.filter != (filter{}) && len(s.wants) <= maxNotedRefs {
+		s.noteRefs(ctx)
+		if s.filter.blobs && slices.ContainsFunc(s.wants, func(w want) bool { return !w.content }) {
+			s.noteFiles(ctx, slices.DeleteFunc(s.besideTrunk(s.gap.needed), func(span objectdb.Span) bool { return !span.Line.Shared() }))
+		}
+	}
+	if rest := s.notes.take(0); len(rest) > 0 {
+		s.fetcher.store.Cache.Put(ctx, rest...)
+	}
+}
+
+// besideTrunk returns those of some spans that hold anything, and are not trunk's.
+func (s *session) besideTrunk(spans objectdb.Scope) objectdb.Scope {
+	return slices.DeleteFunc(slices.Clone(spans), func(span objectdb.Span) bool { return span.Last == 0 || span.Line.Ref == s.Repo.Trunk })
+}
+
+func (s *session) noteKey(format string, args ...any) cache.Key {
+	return cache.Key{Kind: cache.KindFetched, Repo: s.Repo.ID, Name: fmt.Sprintf(format, args...)}
 }
 
 // callerKeys returns the key of the credential, and then that of the user name if there is one.
-func (s *session) callerKeys() []index.Key {
-	keys := []index.Key{s.noteKey("partial credential %s", s.Caller.Credential)}
+func (s *session) callerKeys() []cache.Key {
+	keys := []cache.Key{s.noteKey("credential %s", s.Caller.Credential)}
 	if s.Caller.User != "" {
-		keys = append(keys, s.noteKey("partial user %s", s.Caller.User))
+		keys = append(keys, s.noteKey("user %s", s.Caller.User))
 	}
 	return keys
 }
 
-// refNotes returns the notes of the wanted refs. A client can invent user names, so its quota pays for those under one.
-func (s *session) refNotes(ctx context.Context) []index.Entry {
-	var notes, named []index.Entry
+func (s *session) noteRefs(ctx context.Context) {
+	keys := s.callerKeys()
 	for _, w := range s.wants {
-		if w.content || w.line.Ref == s.Repo.Trunk {
-			continue
-		}
-		note := func(key index.Key, consistency index.Consistency) index.Entry {
-			return index.Entry{Key: key, Member: w.line.Ref, Value: w.line.ID[:], Stamp: clock.Now(), Consistency: consistency}
-		}
-		if s.filter != (filter{}) {
-			keys := s.callerKeys()
-			notes = append(notes, note(keys[0], index.Quorum))
-			for _, key := range keys[1:] {
-				named = append(named, note(key, index.Quorum))
+		if !w.content && w.line.Ref != s.Repo.Trunk {
+			for _, key := range keys {
+				s.leaveNote(ctx, refdb.NameEntry(key, w.line.Name))
 			}
 		}
 	}
-	if !s.fetcher.toll.Allows(ctx, s.Quota, named...) {
-		return notes
-	}
-	return append(notes, named...)
-}
-
-// noteFiles notes the commit of each tree and blob of a span. A last note, which is believed for half as
-// long as those are kept, tells the next fetch how far that has been done.
-func (s *session) noteFiles(ctx context.Context, span objectdb.Span) error {
-	done := index.Entry{Key: s.noteKey("files %s", span.Line.ID), Stamp: clock.Now(), Consistency: index.Async}
-	earlier, err := s.reader.Index.Get(ctx, done.Key, 1)
-	if err != nil {
-		return err
-	}
-	if len(earlier) > 0 && clock.Since(earlier[0].Stamp) < entryTTL/2 {
-		_, _ = fmt.Sscan(string(earlier[0].Value), &span.After)
-		done.Stamp = earlier[0].Stamp
-	}
-	for span.After < span.Last {
-		if span.After, err = s.noteSomeFiles(ctx, span); err != nil {
-			return err
-		}
-		done.Value, done.Stamp = fmt.Append(nil, span.After), done.Stamp.Add(time.Millisecond)
-		if err := s.index(ctx, done); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// noteSomeFiles is one step of noteFiles, and returns the last position whose notes are stored.
-func (s *session) noteSomeFiles(ctx context.Context, span objectdb.Span) (line.Position, error) {
-	for noted := 0; span.After < span.Last && noted < filesPerStep; span.After++ {
-		root, err := span.Line.Root(ctx, span.After+1)
-		if err != nil {
-			return 0, err
-		}
-		for e, err := range allEntries(ctx, objectdb.Span{Line: span.Line, After: span.After, Last: root.Position}) {
-			if err == nil && e.ID != root.ID {
-				err = s.indexContent(ctx, e.ID, root.ID)
-			}
-			if err != nil {
-				return 0, err
-			}
-			noted++
-		}
-	}
-	return span.After, s.flushIndex(ctx)
-}
-
-// notedLines returns the lines that are noted under some keys, latest first in each set.
-func (s *session) notedLines(ctx context.Context, keys ...index.Key) (names []line.Name, _ error) {
-	for _, key := range keys {
-		notes, err := s.reader.Index.Get(ctx, key, index.MaxMembers)
-		if err != nil {
-			return names, err
-		}
-		for _, note := range notes {
-			name := line.Name{Ref: note.Member}
-			copy(name.ID[:], note.Value)
-			names = append(names, name)
-		}
-	}
-	return names, nil
 }
 
 // onNotedRefs searches what the caller has fetched with a filter.
@@ -150,13 +96,102 @@ func (s *search) onNotedRefs(ctx context.Context) error {
 	if s.Args.Filter == "" {
 		return nil
 	}
-	noted, err := s.notedLines(ctx, s.callerKeys()...)
-	if err := s.tolerate(ctx, err); err != nil {
-		return err
-	}
 	var names []line.Name
-	for _, name := range noted {
+	for _, name := range refdb.NamesIn(slices.Concat(s.fetcher.store.Cache.Get(ctx, s.callerKeys()...)...)) {
 		names = append(names, name, line.Name{Ref: name.Ref}) // The ref may have left the line since.
 	}
 	return s.scan(ctx, names)
+}
+
+// noteFiles notes the commit of each tree and blob of some spans. A last note for each line tells the next fetch how far
+// that has been done.
+func (s *session) noteFiles(ctx context.Context, spans objectdb.Scope) {
+	if len(spans) == 0 {
+		return
+	}
+	keys := make([]cache.Key, len(spans))
+	for i, span := range spans {
+		keys[i] = s.noteKey("files %s", span.Line.ID)
+	}
+	room := maxNotedFiles
+	for i, done := range s.fetcher.store.Cache.Get(ctx, keys...) {
+		span := spans[i]
+		if len(done) > 0 {
+			_, _ = fmt.Sscan(string(done[0].Value), &span.After)
+		}
+		before := span.After
+		for ; span.After < span.Last && room > 0; span.After++ {
+			noted, err := s.noteFilesAt(ctx, span.Line, span.After+1)
+			if err != nil {
+				return
+			}
+			room -= noted
+		}
+		if span.After > before {
+			s.leaveNote(ctx, cache.Entry{Key: keys[i], Value: fmt.Append(nil, span.After)})
+		}
+	}
+}
+
+func (s *session) noteFilesAt(ctx context.Context, l *objectdb.Line, at line.Position) (noted int, _ error) {
+	root, err := l.Root(ctx, at)
+	if err != nil {
+		return 0, err
+	}
+	for e, err := range allEntries(ctx, objectdb.Span{Line: l, After: at - 1, Last: at}) {
+		if err != nil || noted == maxNotedFiles {
+			return noted, err
+		}
+		if e.ID != root.ID {
+			s.noteContent(ctx, e.ID, root.ID)
+		}
+		noted++
+	}
+	return noted, nil
+}
+
+func (s *session) contentKey(id object.ID) cache.Key {
+	return cache.Key{Kind: cache.KindContent, Repo: s.Repo.ID, Name: string(object.SHA1.Bytes(&id))}
+}
+
+// noteContent notes which commit has a tree or a blob. That stays true whichever lines the commit moves to.
+func (s *session) noteContent(ctx context.Context, id, commit object.ID) {
+	s.leaveNote(ctx, cache.Entry{Key: s.contentKey(id), Member: string(object.SHA1.Bytes(&commit))})
+}
+
+// commitsWith returns the commits that are noted as having a tree or a blob.
+func (s *session) commitsWith(ctx context.Context, id object.ID) (commits []object.ID, _ error) {
+	for _, note := range s.fetcher.store.Cache.Get(ctx, s.contentKey(id))[0] {
+		commits = append(commits, object.SHA1.ID([]byte(note.Member)))
+	}
+	return commits, nil
+}
+
+// A treeless clone asks later for the root tree of each commit that it checks out, and is then sent all the trees below.
+// Had it been given a root tree and not those, it would ask for each folder in turn. So it gets no tree of a private line either.
+
+// noteTree notes the tree of a commit on a private line.
+func (s *session) noteTree(ctx context.Context, commit objectdb.Root) {
+	s.noteContent(ctx, commit.Tree, commit.ID)
+}
+
+// noteTrees is noteTree for the commits of the private lines among some spans. It returns the lines
+// whose every tree and blob is in a commit, and so not those of refs that point straight at one.
+func (s *session) noteTrees(ctx context.Context, spans objectdb.Scope) (map[line.ID]bool, error) {
+	noted := map[line.ID]bool{}
+	private := slices.DeleteFunc(slices.Clone(spans), func(span objectdb.Span) bool { return span.Line.Shared() })
+	return noted, eachSpan(ctx, private, func(span objectdb.Span) error {
+		for at := span.After + 1; at <= span.Last; at++ {
+			root, err := span.Line.Root(ctx, at)
+			if err == nil && root.Type == object.TypeCommit {
+				s.noteTree(ctx, root)
+				err = s.usage.work(ctx, 1)
+			}
+			if err != nil || root.Type != object.TypeCommit && len(root.Parents) == 0 {
+				return err
+			}
+		}
+		noted[span.Line.ID] = true
+		return nil
+	})
 }

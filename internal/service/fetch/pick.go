@@ -38,9 +38,9 @@ type picker struct {
 	filter filter
 	kept   *lasting
 	thin   bool
-	// indexTree lets the client ask later for the tree of a commit on a private line.
-	indexTree func(context.Context, objectdb.Root) error
-	fates     map[object.ID]fate
+	// noteTree lets the client ask later for the tree of a commit on a private line.
+	noteTree func(context.Context, objectdb.Root)
+	fates    map[object.ID]fate
 	// checkout, if not nil, is what the plan starts with. Fates has only those of its objects that have been recalled.
 	checkout *snapshot.Checkout
 	// picks are those of one root, until they are arranged.
@@ -73,7 +73,7 @@ type pick struct {
 
 func (s *session) newPicker() *picker {
 	return &picker{
-		plan: s.newPlan("walk"), usage: s.usage, filter: s.filter, kept: s.kept, thin: s.thin, indexTree: s.indexTree,
+		plan: s.newPlan("walk"), usage: s.usage, filter: s.filter, kept: s.kept, thin: s.thin, noteTree: s.noteTree,
 		fates: map[object.ID]fate{}, depths: map[object.ID]int{}, encoder: s.fetcher.encoder,
 	}
 }
@@ -139,7 +139,8 @@ func (p *picker) pickCommit(ctx context.Context, scope objectdb.Scope, root obje
 	}
 	p.add(e, scope, object.ID{})
 	if p.filter.trees && !root.Line.Shared() {
-		return p.indexTree(ctx, root)
+		p.noteTree(ctx, root)
+		return nil
 	}
 	olds := make([]object.ID, len(others))
 	for i, other := range others {

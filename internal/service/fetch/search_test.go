@@ -117,7 +117,7 @@ func TestACommitIsFoundThoughItsPushCouldWriteNoHint(t *testing.T) {
 	w.crowd()
 	w.readsToMiss()
 	cutOff := w.Gateway(w.Refs, w.Packs)
-	cutOff.Store.Index = &writesOf{Store: w.Index, full: true}
+	cutOff.Store.Index = unwritable{w.Index}
 	for i, commits := range []int{1, 1, 3} {
 		var wants []object.ID
 		old := tip
@@ -286,3 +286,8 @@ func TestACommitThatDoesNotExistCostsNoSearchOfTheSharedLines(t *testing.T) {
 		t.Errorf("after %d reads the client was told: %v", reads, err)
 	}
 }
+
+// unwritable is an index that cannot be written.
+type unwritable struct{ index.Store }
+
+func (unwritable) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }

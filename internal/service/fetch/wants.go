@@ -61,7 +61,7 @@ func (s *session) resolveWants(ctx context.Context) error {
 	if err := search.run(ctx, search.likelySteps()...); err != nil || len(search.missing) == 0 {
 		return err
 	}
-	err := search.run(ctx, search.onNotedRefs, search.onListedLines, search.locate(1), search.onAllOfFewRefs)
+	err := search.run(ctx, search.onNotedRefs, search.onListedLines, search.onEverySharedRef, search.locate(1), search.onAllOfFewRefs)
 	if err != nil || len(search.missing) == 0 {
 		return err
 	}

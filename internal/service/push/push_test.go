@@ -336,8 +336,8 @@ func TestOfManyContendersOneWinsAndTheRestWriteNothing(t *testing.T) {
 			t.Errorf("a loser was told %q", err)
 		}
 	}
-	if packs, swaps := len(c.Packs.Names()), c.Refs.Counts().Swaps; winners != 1 || packs != 2 || swaps != 2 {
-		t.Errorf("%d winners, %d packs and %d swaps; want 1, 2 and 2", winners, packs, swaps)
+	if packs, swaps := len(c.Packs.Names()), c.Refs.Counts().Swaps; winners != 1 || packs != 2 || swaps != 4 { // Trunk has a copy.
+		t.Errorf("%d winners, %d packs and %d swaps; want 1, 2 and 4", winners, packs, swaps)
 	}
 }
 

@@ -361,7 +361,7 @@ type deadRefs struct{ refstore.Store }
 func (s deadRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
 	results, waited := s.Store.Read(ctx, queries...), false
 	for i, query := range queries {
-		if strings.Contains(query.Key.Name, "release") {
+		if query.Key.Kind != refstore.KindCopy && strings.Contains(query.Key.Name, "release") {
 			results[i], waited = refstore.Result{Err: refstore.ErrUnavailable}, true
 		}
 	}
@@ -383,7 +383,6 @@ func TestAPushThatSearchesManySharedLinesDoesNotAskForEachBaseAgain(t *testing.T
 				if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, c.Push(ref, tip, git.Pack(tip, parent)).Line.Name); err != nil {
 					t.Fatal(err)
 				}
-				time.Sleep(time.Second) // The index lists the latest first.
 			}
 		}
 		unsent := edits(git, first, "unsent", 1)

@@ -9,6 +9,10 @@ const (
 	KindChecksum Kind = 'k'
 	// KindFetched maps a caller to the lines that it has fetched with a filter.
 	KindFetched Kind = 'f'
+	// KindContent maps a tree or a blob that a partial clone was not sent to commits that have it.
+	KindContent Kind = 'e'
+	// KindShared maps a repository to the shared lines that were last written.
+	KindShared Kind = 's'
 )
 
 // A set drops its oldest members to stay within these (I7).
@@ -20,7 +24,7 @@ const (
 )
 
 func (k Kind) maxMembers() int {
-	if k == KindFetched {
+	if k == KindFetched || k == KindShared {
 		return MaxMembers
 	}
 	return usualMembers

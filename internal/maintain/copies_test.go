@@ -2,42 +2,55 @@ package maintain
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// readOnly is an index that cannot be written.
-type readOnly struct{ index.Store }
+// copiesFail is a ref store in which no standby copy can be written.
+type copiesFail struct{ refstore.Store }
 
-func (readOnly) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
+func (s copiesFail) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if txn.Steps[0].Key.Kind == refstore.KindCopy {
+		return refstore.Absent, refstore.ErrUnavailable
+	}
+	return s.Store.Swap(ctx, txn)
+}
 
-func (w *world) storeWith(entries index.Store) *objectdb.Store {
-	return objectdb.NewStore(refdb.New(w.Refs, entries, w), w.Packs, entries, 1<<20)
+// copies returns the keys whose records have standby copies.
+func (w *world) copies() (names []string) {
+	for note, err := range w.Store.RefDB.Page(w.t.Context(), w.Repo.ID, refstore.KindCopy, "", 0) {
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		of, _ := w.Store.RefDB.Original(note)
+		names = append(names, of.Name)
+	}
+	return names
 }
 
 // compactTrunk compacts all of trunk's packs, and returns one that it replaced.
-func (w *world) compactTrunk(entries index.Store) packstore.Location {
+func (w *world) compactTrunk(refs refstore.Store) packstore.Location {
 	w.t.Helper()
 	l := w.Record(trunk).Line
-	if _, err := w.storeWith(entries).Compact(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
+	if _, err := w.Gateway(refs, w.Packs).Store.Compact(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
 		w.t.Fatal(err)
 	}
 	return l.Packs[0].Location
 }
 
 // reclaims expires pins with no scan, as in a cluster so large that those are far apart.
-func (w *world) reclaims(at packstore.Location, entries index.Store) bool {
+func (w *world) reclaims(at packstore.Location, refs refstore.Store) bool {
 	w.t.Helper()
-	worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.storeWith(entries)})
+	worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Gateway(refs, w.Packs).Store})
 	if _, err := newShardOwner(worker, 1).expirePins(w.t.Context()); err != nil {
 		w.t.Fatal(err)
 	}
@@ -51,15 +64,12 @@ func (w *world) branchWithoutTrunksShard() {
 	w.Gateway(shardDown{w.Refs, trunk}, w.Packs).Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
 }
 
-func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
+func TestACopyOfTrunkThatMissedACompactionDoesNotOutliveItsPacks(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		early := refdb.SharedEntry(w.Record(trunk))
-		early.Stamp = early.Stamp.Add(3 * time.Hour)
-		w.Index.Put(t.Context(), early)
 		w.grow(trunk, 2)
-		replaced := w.compactTrunk(w.Index)
+		replaced := w.compactTrunk(copiesFail{w.Refs})
 		time.Sleep(grace)
-		if !w.reclaims(replaced, w.Index) {
+		if !w.reclaims(replaced, w.Refs) {
 			t.Error("a replaced pack is kept past its grace")
 		}
 		w.branchWithoutTrunksShard()
@@ -69,13 +79,13 @@ func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
 func TestPacksWaitAWhileForACopyThatCannotBeRenewed(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.grow(trunk, 2)
-		replaced := w.compactTrunk(readOnly{w.Index})
+		replaced := w.compactTrunk(copiesFail{w.Refs})
 		time.Sleep(grace)
-		w.reclaims(replaced, readOnly{w.Index})
+		w.reclaims(replaced, copiesFail{w.Refs})
 		w.branchWithoutTrunksShard()
 		time.Sleep(copyTimeout)
-		if !w.reclaims(replaced, readOnly{w.Index}) {
-			t.Error("a replaced pack is kept for as long as the index is down")
+		if !w.reclaims(replaced, copiesFail{w.Refs}) {
+			t.Error("a replaced pack is kept for as long as its copy's shard is down")
 		}
 	})
 }
@@ -99,9 +109,9 @@ func TestAWriterThatWasPausedAfterItsSwapPutsNoOldCopyOfTrunkBack(t *testing.T) 
 		time.Sleep(100 * time.Millisecond)
 		w.tips[trunk] = second
 		w.grow(trunk, 2)
-		replaced := w.compactTrunk(w.Index)
+		replaced := w.compactTrunk(w.Refs)
 		time.Sleep(grace)
-		if !w.reclaims(replaced, w.Index) {
+		if !w.reclaims(replaced, w.Refs) {
 			t.Error("a replaced pack is kept past its grace")
 		}
 		close(refs.thaw)
@@ -122,19 +132,19 @@ func TestNoLateCopyNamesDeletedPacksThoughTheCompactorsCopyWasLost(t *testing.T)
 				go w.Gateway(refs, w.Packs).Try(develop, second, w.client.Pack(second, w.tips[develop]))
 				time.Sleep(100 * time.Millisecond)
 				l := w.Record(develop).Line
-				if _, err := w.storeWith(readOnly{w.Index}).Compact(t.Context(), l.Name, l.Packs[kept:], w.Packs); err != nil {
+				if _, err := w.Gateway(copiesFail{w.Refs}, w.Packs).Store.Compact(t.Context(), l.Name, l.Packs[kept:], w.Packs); err != nil {
 					t.Fatal(err)
 				}
 				time.Sleep(grace)
 				replaced := l.Packs[1].Location
-				if !w.reclaims(replaced, w.Index) {
+				if !w.reclaims(replaced, w.Refs) {
 					t.Error("a replaced pack is kept past its grace")
 				}
 				close(refs.thaw)
 				time.Sleep(time.Second)
-				copies, err := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID)
+				copies := w.Gateway(shardDown{w.Refs, develop}, w.Packs).Store.RefDB.RecentSharedLines(t.Context(), w.Repo.ID)
 				if len(copies) != 2 {
-					t.Fatalf("the index has %d copies (%v)", len(copies), err)
+					t.Fatalf("there are %d copies", len(copies))
 				}
 				for _, r := range copies {
 					if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == replaced.Name }) {
@@ -144,4 +154,43 @@ func TestNoLateCopyNamesDeletedPacksThoughTheCompactorsCopyWasLost(t *testing.T)
 			})
 		})
 	}
+}
+
+// twoShards gives the even slots to one shard and the odd ones to another.
+type twoShards struct{ *world }
+
+func (c twoShards) State() *cluster.State {
+	state := c.world.State()
+	for slot := range state.Owners {
+		state.Owners[slot] = cluster.ShardID(1 + slot%2)
+	}
+	return state
+}
+
+func TestACopyMovesToAnotherShardThanItsRecordsAndGoesWithIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for i := range 20 {
+			w.grow(fmt.Sprintf("refs/heads/%d/topic", i), 1)
+		}
+		db := refdb.New(w.Refs, w.Cache, twoShards{w})
+		worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Gateway(w.Refs, w.Packs).Store})
+		worker.ObjectDB.RefDB = db
+		(&retirement{Worker: worker}).round(t.Context())
+		for note := range db.Page(t.Context(), w.Repo.ID, refstore.KindCopy, "", 0) {
+			if of, _ := db.Original(note); of.Slot()%2 == note.Key.Slot()%2 {
+				t.Errorf("the copy of %s is on that record's own shard", of.Name)
+			}
+		}
+		if copies := w.copies(); len(copies) != 21 {
+			t.Errorf("trunk and 20 directories have the copies %q", copies)
+		}
+		for i := range 20 {
+			w.remove(fmt.Sprintf("refs/heads/%d/topic", i))
+		}
+		w.startWorker(&process{})
+		time.Sleep(ages)
+		if copies := w.copies(); !slices.Equal(copies, []string{trunk}) {
+			t.Errorf("the copies %q are left", copies)
+		}
+	})
 }
