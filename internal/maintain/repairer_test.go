@@ -130,7 +130,9 @@ type metered struct {
 }
 
 func (s metered) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
-	s.swaps.Add(1)
+	if txn.Steps[0].Key.Kind != refstore.KindCopy {
+		s.swaps.Add(1)
+	}
 	time.Sleep(s.takes)
 	return s.Memory.Swap(ctx, txn)
 }
