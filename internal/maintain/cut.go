@@ -10,12 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
@@ -204,28 +202,7 @@ func (w *Worker) cut(ctx context.Context, r *refdb.Record) error {
 	for i, k := range dropped {
 		packs[i] = k.Location
 	}
-	indexErr := w.dropHiddenEntries(ctx, r) // first, as it reads the packs
-	return errors.Join(indexErr, w.deletePacks(ctx, packs))
-}
-
-// dropHiddenEntries removes the index entries that lead to the hidden part of a line.
-func (w *Worker) dropHiddenEntries(ctx context.Context, r *refdb.Record) error {
-	repo := w.repo(r.Key.Repo)
-	if repo == nil {
-		return refdb.ErrOutdated
-	}
-	open := w.uncachedReader(repo).Open(r.Line)
-	batch, now := index.Batch{Store: w.ObjectDB.Index}, clock.Now()
-	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
-		root, err := open.Root(ctx, at)
-		if err == nil {
-			err = batch.Add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
-		}
-		if err != nil {
-			return cmp.Or(err, batch.Flush(ctx))
-		}
-	}
-	return batch.Flush(ctx)
+	return w.deletePacks(ctx, packs)
 }
 
 // trim replaces the last pack of a line that has been cut with one that holds nothing hidden.

@@ -24,7 +24,6 @@ import (
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -180,7 +179,7 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 		if _, err := w.Packs.ReadBlocks(t.Context(), last.Location, 0, 1); err == nil {
 			t.Error("a pack beyond the cut is still stored")
 		}
-		if indexed := w.indexed(second); indexed > 0 {
+		if indexed := w.LinesWith(second); indexed > 0 {
 			t.Errorf("%d entries lead to what was cut", indexed)
 		}
 
@@ -372,14 +371,12 @@ func TestADeletedStackGoesInTwoGracePeriods(t *testing.T) {
 	})
 }
 
-// slowRemovals stands for an index that has very many entries to remove.
-type slowRemovals struct{ index.Store }
+// slowRemovals stands for a line that has very many packs to remove.
+type slowRemovals struct{ packstore.Store }
 
-func (s slowRemovals) Put(ctx context.Context, entries ...index.Entry) error {
-	if slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Removed }) {
-		time.Sleep(4 * grace)
-	}
-	return s.Store.Put(ctx, entries...)
+func (s slowRemovals) Delete(ctx context.Context, packs ...packstore.Location) error {
+	time.Sleep(4 * grace)
+	return s.Store.Delete(ctx, packs...)
 }
 
 func TestHidingOneLineDoesNotWaitForTheReclaimingOfAnother(t *testing.T) {
@@ -389,7 +386,7 @@ func TestHidingOneLineDoesNotWaitForTheReclaimingOfAnother(t *testing.T) {
 			w.grow(ref, 3)
 			w.share(ref)
 		}
-		w.startWorkerWith(&process{}, slowRemovals{w.Index})
+		w.startWorkerWith(&process{}, slowRemovals{w.Packs})
 		time.Sleep(ages)
 		w.remove(long)
 		time.Sleep(2 * grace)

@@ -161,7 +161,6 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		running.Go(func() { w.keepRoom(ctx) })
 		running.Go(func() { w.repeat(ctx, "purge", w.purgeRepos) })
 		running.Go(func() { w.repeat(ctx, "bucket_marker", w.renewMarker) })
-		running.Go(func() { w.refillIndex(ctx) })
 	} else {
 		s := newShardOwner(w, shard)
 		defer s.forgetMetrics()

@@ -173,7 +173,7 @@ func TestTenThousandPushesCutOffAtEveryStepAreWhollyOldOrWhollyNew(t *testing.T)
 		}
 		reader := w.Store.NewReader(w.Repo)
 		for _, id := range lost {
-			if _, found, _ := reader.Discover(t.Context(), id); found {
+			if _, found, _ := reader.LocateRoot(t.Context(), id); found {
 				t.Fatal("a commit of a push that failed can be fetched")
 			}
 		}

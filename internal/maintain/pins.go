@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -173,6 +172,5 @@ func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 		}
 		packs = append(packs, r.Locations()...)
 	}
-	indexErr := w.dropEntries(ctx, removed) // first, as it reads the packs
-	return errors.Join(indexErr, w.deletePacks(ctx, packs))
+	return w.deletePacks(ctx, packs)
 }

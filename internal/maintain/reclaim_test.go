@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -24,18 +23,6 @@ import (
 func inWorld(t *testing.T, test func(t *testing.T, w *world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) { test(t, newWorld(t)) })
-}
-
-func (w *world) awaitIndexer() {
-	if err := w.Refs.AwaitConsumer(w.t.Context(), objectdb.Indexer); err != nil {
-		w.t.Fatal(err)
-	}
-}
-
-func (w *world) indexed(id object.ID) int {
-	w.awaitIndexer()
-	entries, _ := w.Index.Get(w.t.Context(), objectdb.RootEntry(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
-	return len(entries)
 }
 
 func TestDeletedAndForcedBranchesAreReclaimedOnlyAfterTheGracePeriod(t *testing.T) {
@@ -59,7 +46,7 @@ func TestDeletedAndForcedBranchesAreReclaimedOnlyAfterTheGracePeriod(t *testing.
 		time.Sleep(ages)
 		w.expectSound()
 		w.expectClean()
-		if got := [...]int{w.indexed(deleted), w.indexed(forced), w.indexed(kept)}; got != [...]int{0, 0, 1} {
+		if got := [...]int{w.LinesWith(deleted), w.LinesWith(forced), w.LinesWith(kept)}; got != [...]int{0, 0, 1} {
 			t.Errorf("the deleted, the forced and the kept tip have %v entries", got)
 		}
 	})
@@ -81,7 +68,7 @@ func TestASharedLineOutlivesItsRefUntilNoOneBorrowsIt(t *testing.T) {
 		w.remove("refs/heads/fix")
 		time.Sleep(ages)
 		w.expectClean()
-		if copies := w.copies(); len(copies) != 1 || w.indexed(release) > 0 {
+		if copies := w.copies(); len(copies) != 1 || w.LinesWith(release) > 0 {
 			t.Errorf("index entries still lead to the release: %d shared lines", len(copies))
 		}
 	})
@@ -238,14 +225,13 @@ func TestLostIndexEntriesAreRebuilt(t *testing.T) {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
 		}
-		w.awaitIndexer()
 		w.Index = index.NewMemory().Lose()
 		w.Store.Index = w.Index
 		w.startWorker(&process{})
 		time.Sleep(grace)
 		for _, id := range roots {
-			if w.indexed(id) != 1 {
-				t.Fatalf("%s has %d entries", id, w.indexed(id))
+			if w.LinesWith(id) != 1 {
+				t.Fatalf("%s has %d entries", id, w.LinesWith(id))
 			}
 		}
 		if copies := w.copies(); len(copies) != 1 {
@@ -330,13 +316,4 @@ func TestAReaderLeasesItsPacksBeforeAShorterGracePeriodIsActedOn(t *testing.T) {
 			t.Error("the reader has taken no lease")
 		}
 	})
-}
-
-func TestAWorkerWaitsForTheIndexOnlyWhenItRemovesManyEntries(t *testing.T) {
-	half := &refdb.Record{Line: line.New("refs/heads/topic").Append(packstore.Location{}, index.EntriesPerPut/2)}
-	for lines, want := range map[int]index.Consistency{2: index.Async, 4: index.Quorum} {
-		if got := removalConsistency(slices.Repeat([]*refdb.Record{half}, lines)); got != want {
-			t.Errorf("the entries of %d lines are removed at consistency %d, and not %d", lines, got, want)
-		}
-	}
 }

@@ -16,7 +16,7 @@ import (
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -96,11 +96,10 @@ func (w *world) share(ref string) {
 }
 
 // startWorker runs a worker in a process until the test ends. The first gets the gateway's compaction requests.
-func (w *world) startWorker(p *process) { w.startWorkerWith(p, w.Index) }
+func (w *world) startWorker(p *process) { w.startWorkerWith(p, p.packs(w)) }
 
-func (w *world) startWorkerWith(p *process, entries index.Store) {
-	store := w.Gateway(p.refs(w), p.packs(w)).Store
-	store.Index = entries
+func (w *world) startWorkerWith(p *process, packs packstore.Store) {
+	store := w.Gateway(p.refs(w), packs).Store
 	creds := rpctest.Credentials(w.t)
 	server := rpc.NewServer(creds)
 	calls := rpc.NewClient(creds, "self", server)

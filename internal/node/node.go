@@ -130,7 +130,7 @@ func (n *node) live(ctx, running context.Context) error {
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.checkFormat, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
 		n.followFormat, n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startQuotas, n.startWorker,
-		n.closeIndexGaps, n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
+		n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
 	} {
 		if err := step(running); err != nil {
 			n.fail(err)

@@ -55,18 +55,6 @@ func (n *node) catchUp(running context.Context) error {
 	return running.Err()
 }
 
-// closeIndexGaps has the index derived again whenever this node finds that some of it may be lost.
-func (n *node) closeIndexGaps(context.Context) error {
-	if entries := n.indexServer.Load(); entries != nil {
-		n.background(func(ctx context.Context) {
-			if n.awaitMigration(ctx) == nil {
-				entries.CloseOwnGaps(ctx, n.objectDB.AwaitReindex)
-			}
-		})
-	}
-	return nil
-}
-
 // endRefilling lets workers repair what this node still lacks.
 func (n *node) endRefilling() {
 	if disk := n.disk.Load(); disk != nil {

@@ -29,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards"
 	"coppice.dev/coppice/internal/store/refstore/shards/replica"
+	"coppice.dev/coppice/internal/store/refstore/shards/tables"
 	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/durable"
 )
@@ -42,11 +43,11 @@ func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
 	n.startWitness()
-	server := replica.NewServer(n.server, n.refs.Pool, owners.Labels, refdb.Holdings)
+	server := replica.NewServer(n.server, n.refs.Pool, tables.Schema{
+		Labels: owners.Labels, Holdings: refdb.Holdings, Roots: objectdb.RootReader(n.awaitObjectDB),
+	})
 	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
-	server.Consumers = []refstore.Consumer{
-		{Name: objectdb.Indexer, Take: n.indexRoots, Scatters: true}, {Name: webhook.Consumer, Take: n.enqueueEvents, NeedsHistory: true},
-	}
+	server.Consumers = []refstore.Consumer{{Name: webhook.Consumer, Take: n.enqueueEvents}}
 	n.shardServer.Store(server)
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
@@ -58,22 +59,20 @@ func (n *node) startRefs(context.Context) error {
 	return nil
 }
 
-// indexRoots is the indexer of the shards that this node leads. It may lead one before it can read a pack.
-func (n *node) indexRoots(ctx context.Context, batch refstore.Batch) error {
+// awaitObjectDB is for the work of a shard's member, which may run before the node can read a pack.
+func (n *node) awaitObjectDB(ctx context.Context) (*objectdb.Store, error) {
 	select {
 	case <-n.reposOpened:
-		return n.objectDB.IndexRoots(ctx, batch)
+		return n.objectDB, nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
 // enqueueEvents goes by a catalog that has every webhook whose adding was acknowledged, since the shards have been told of that.
 func (n *node) enqueueEvents(ctx context.Context, batch refstore.Batch) error {
-	select {
-	case <-n.reposOpened:
-	case <-ctx.Done():
-		return ctx.Err()
+	if _, err := n.awaitObjectDB(ctx); err != nil {
+		return err
 	}
 	state, err := n.catalog.Reach(ctx, max(batch.Policy, n.refs.PolicyWatermark()))
 	if err != nil {
@@ -105,10 +104,7 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 		report.Forfeits = worker.Forfeits()
 	}
 	if server := n.shardServer.Load(); server != nil {
-		report.Reindexing = server.Rescans(objectdb.Indexer)
-	}
-	if entries := n.indexServer.Load(); entries != nil {
-		report.IndexGap = entries.HasOpenGap()
+		report.Reindexing = server.Building()
 	}
 	report.Failing = background.Failing()
 	return report

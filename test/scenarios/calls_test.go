@@ -25,7 +25,7 @@ type costs map[string]int
 // What an agent's commands may cost on 12 nodes, through a gateway that stores nothing and has no other client to share
 // a call with. Lower a figure when a change saves something, and raise one only on purpose.
 var (
-	pushCalls  = costs{"index.get": 2, indexWrites: 1, "refs.labelled": 4, "refs.read": 1, "refs.terms": 5, "push.apply": 1, "refs.swap": 1}
+	pushCalls  = costs{"index.get": 2, "cache": 1, "refs.labelled": 4, "refs.read": 1, "refs.terms": 5, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{"index.get": 2, indexWrites: 3, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches. On a busy machine they take about 7,900, 1,250 and 3,900.
 	unitMemory = costs{allocations: 9000, allocatedKB: 1500, gatewayAllocations: 4500}

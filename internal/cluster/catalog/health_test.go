@@ -397,16 +397,7 @@ func TestTheLastWorkerThatIsUpMayNotBeStopped(t *testing.T) {
 	}
 }
 
-func TestAClusterIsRepairingWhileItsIndexHasAnOpenGap(t *testing.T) {
-	s := zoned(3, "abc")
-	status := found(s)
-	status.addStores(s, sortedNodes(s), []*pong{{}, {Store: StoreReport{IndexGap: true}}, {}})
-	if status.Health != Repairing {
-		t.Errorf("it is %s: %q", status.Health, status.Advice)
-	}
-}
-
-func TestAClusterIsRepairingWhileItsIndexIsRebuilt(t *testing.T) {
+func TestAClusterIsRepairingWhileATableIsBuilt(t *testing.T) {
 	s := zoned(3, "abc")
 	status := found(s)
 	status.addStores(s, sortedNodes(s), []*pong{{Store: StoreReport{Reindexing: 1}}, {}, {}})

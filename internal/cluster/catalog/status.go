@@ -50,7 +50,7 @@ type Status struct {
 	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
 	Bucket    *BucketStatus `json:"bucket,omitempty"`
 	LostPacks int           `json:"lost_packs"`
-	// Reindexing counts the shards from which the index is being derived again.
+	// Reindexing counts the members of shards whose tables are not complete.
 	Reindexing int `json:"reindexing_shards,omitempty"`
 	// Forfeits are the latest of the undo that was given up for want of room.
 	Forfeits []cluster.Forfeit `json:"forfeits,omitempty"`

@@ -21,10 +21,8 @@ type StoreReport struct {
 	LostIn []cluster.RepoID `json:",omitempty"`
 	// BytesToMove is what those shards would move to even out the disks.
 	BytesToMove int64 `json:",omitempty"`
-	// Reindexing counts the shards that it leads, and from which the index is being derived again.
+	// Reindexing counts its members of shards whose tables are not complete.
 	Reindexing int `json:",omitempty"`
-	// IndexGap means that it has found that entries of the index may be lost, and their refill has yet to begin.
-	IndexGap bool `json:",omitempty"`
 	// Forfeits is the undo that the node has given up, as the cluster's maintenance owner.
 	Forfeits []cluster.Forfeit `json:",omitempty"`
 	// Failing is the background work that keeps failing there.
@@ -43,7 +41,6 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 	problems := map[string]string{}
 	var troubled []string
 	var lostIn []cluster.RepoID
-	var hasIndexGap bool
 	for i, pong := range pongs {
 		if pong == nil {
 			continue
@@ -51,7 +48,6 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 		s.LostPacks += pong.Store.LostPacks
 		lostIn = append(lostIn, pong.Store.LostIn...)
 		s.Reindexing += pong.Store.Reindexing
-		hasIndexGap = hasIndexGap || pong.Store.IndexGap
 		s.Forfeits = append(s.Forfeits, pong.Store.Forfeits...)
 		s.Nodes[i].Failing = pong.Store.Failing
 		if problem := pong.Store.BucketProblem; problem != "" {
@@ -74,10 +70,8 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 		}
 	}
 	if s.Reindexing > 0 {
-		s.note(Repairing, "The index of commits is being rebuilt from %d of the shards. Nothing is at risk, but until that ends "+
-			"a request for a commit that is not found must wait, or be sent again.", s.Reindexing)
-	} else if hasIndexGap {
-		s.note(Repairing, "The index of commits is about to be rebuilt, which needs every shard. Nothing is at risk.")
+		s.note(Repairing, "%d members of shards are building their tables of commits. Nothing is at risk, but until that ends "+
+			"a request for a commit by its id may have to wait, or be sent again.", s.Reindexing)
 	}
 	s.adviseOnForfeits(state.Grace)
 	s.adviseOnFailingWork()

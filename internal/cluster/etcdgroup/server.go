@@ -57,6 +57,9 @@ func (s *Server) ID() uint64 { return uint64(s.e.MemberID()) }
 // Addr returns this member's address.
 func (s *Server) Addr() string { return s.e.Cfg.Name }
 
+// Folder returns the member's own. It goes when the member's data does, and so may be used only under KeepOpen.
+func (s *Server) Folder() string { return s.e.Cfg.DataDir }
+
 // AddrOf returns the address of the member with an ID, if there is one.
 func (s *Server) AddrOf(id uint64) (string, bool) {
 	member := s.e.Cluster().Member(types.ID(id))

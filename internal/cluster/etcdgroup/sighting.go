@@ -21,6 +21,12 @@ func (s *Server) Sighting() Sighting {
 	return Sighting(last)
 }
 
+// Holds reports whether an entry is among those that this member knows to be committed. That of a fork is not.
+func (s *Server) Holds(entry Sighting) bool {
+	terms, last := s.e.commits.get()
+	return Progress{Terms: terms, Committed: last}.holds(entryID(entry))
+}
+
 // Sightings is the last place at which a node has seen each shard. It is stored, so that a power cut leaves witnesses.
 type Sightings map[Group]Sighting
 

@@ -11,10 +11,10 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
-// checkIndexed mends the index's entries for some positions of a line. A miss there is taken for proof, and nothing else
-// audits it. The index is derived, so what is wrong with it is only a warning.
+// checkIndexed looks for some positions of a line in its shard's table of commits. A miss there is taken for proof, and nothing
+// else audits it. The table is derived, so what is wrong with it is only a warning.
 func (k *check) checkIndexed(ctx context.Context, r *refdb.Record, after, last line.Position) error {
-	if k.repo.HasBeenTrunk(r.Ref()) || k.indexIsOut.Load() {
+	if k.indexIsOut.Load() {
 		return nil
 	}
 	var roots []pack.Root
@@ -34,16 +34,16 @@ func (k *check) checkIndexed(ctx context.Context, r *refdb.Record, after, last l
 	}
 	denied := 0
 	err = k.retrying(ctx, func() (err error) {
-		denied, err = k.objects.NewReader(k.repo).MendIndex(ctx, r.Line.Name, roots)
+		denied, err = k.objects.NewReader(k.repo).AuditRoots(ctx, r.Line.Name, roots)
 		return err
 	})
 	switch {
 	case ctx.Err() != nil:
 		return errors.Join(err, ctx.Err())
 	case err != nil && !k.indexIsOut.Swap(true):
-		k.tally.warn("", fmt.Sprintf("the index of commits was not checked in full: %v", err))
+		k.tally.warn("", fmt.Sprintf("the table of commits was not checked in full: %v", err))
 	case err == nil && denied > 0:
-		k.tally.warn(r.Ref(), fmt.Sprintf("%d of its commits were missing from the index, and have been added", denied))
+		k.tally.warn(r.Ref(), fmt.Sprintf("%d of its commits were missing from its shard's table, which is built again", denied))
 	}
 	return nil
 }

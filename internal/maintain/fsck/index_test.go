@@ -1,30 +1,33 @@
 package fsck
 
 import (
+	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
-func TestACommitThatOnlyAHintNamesIsReportedAndIndexed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := sample(t)
-		r, short := c.Record(topic), c.Gateway(c.Refs, c.Packs)
-		short.Store.Index = index.NewMemory() // The indexer writes to another.
-		short.Store.Index.Put(t.Context(), objectdb.RootHint(c.Repo.ID, r.Tip, r.Line.Name))
-		if report := run(t, short); !report.OK || len(report.Warnings) != 2 || !strings.Contains(report.Warnings[0].Message, "missing from the index") {
-			t.Errorf("with neither the topic nor the tag indexed, the report is %+v", report)
-		}
-		time.Sleep(2 * time.Hour)
-		if lines, err := short.Store.NewReader(c.Repo).IndexedLines(t.Context(), r.Tip); len(lines) != 1 {
-			t.Errorf("the index names the lines %v (%v)", lines, err)
-		}
-		if report := run(t, short); len(report.Warnings) > 0 {
-			t.Errorf("the second report is %+v", report)
-		}
-	})
+// careless claims to have read every root, and visits none.
+type careless struct{ refstore.RootReader }
+
+func (r careless) ReadRoots(_ context.Context, e refstore.Entry, _ uint32, _ func(refstore.Root) error) (uint32, error) {
+	_, last, _ := r.LineOf(e)
+	return last, nil
+}
+
+func TestACommitThatOnlyTheCacheNamesIsReportedAndItsTableBuiltAgain(t *testing.T) {
+	c := sample(t)
+	tip := c.Record(topic).Tip
+	c.Refs.Roots = careless{c.Refs.Roots}
+	if err := c.Refs.RebuildTables(t.Context(), 0); err != nil || c.LinesWith(tip) != 0 {
+		t.Fatalf("the table is not spoilt (%v)", err)
+	}
+	c.RunIndexer()
+	if report := run(t, c); !report.OK || len(report.Warnings) == 0 || !strings.Contains(report.Warnings[0].Message, "missing from its shard's table") {
+		t.Errorf("with no commit in the table, the report is %+v", report)
+	}
+	if report := run(t, c); len(report.Warnings) > 0 || c.LinesWith(tip) != 1 {
+		t.Errorf("the second report is %+v", report)
+	}
 }

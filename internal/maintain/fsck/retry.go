@@ -8,7 +8,6 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
@@ -31,7 +30,7 @@ func isOutage(err error) bool {
 	isLoss := errors.Is(err, packstore.ErrDamaged) || packstore.NoCopy(err)
 	refsAreOut := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy)
 	packsAreOut := errors.Is(err, packstore.ErrUnavailable) && !isLoss
-	return refsAreOut || packsAreOut || errors.Is(err, index.ErrIncomplete)
+	return refsAreOut || packsAreOut
 }
 
 // retrying repeats a step while it fails for want of a shard or a node.

@@ -13,7 +13,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -47,6 +46,7 @@ func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
 		root := client.Commit(pushtest.Files{"file": "first"})
 		c.Push(pushtest.Trunk, root, client.Pack(root))
 		grow(c, client, pushtest.Trunk, root, 20)
+		c.LinesWith(root) // The table's reads are not the check's.
 		before, began := c.Packs.Counts(), time.Now()
 		report := run(t, c.Gateway(c.Refs, farBucket{c.Packs}))
 		reads, trips := c.Packs.Counts().Reads-before.Reads, time.Since(began)/trip
@@ -258,9 +258,7 @@ func TestBranchesDoNotEachWaitForPacksThatTrunkGainedDuringTheCheck(t *testing.T
 	k := New(c.Store, nil, c).begin(c.Repo)
 	trunk := c.Record(pushtest.Trunk).Line
 	k.verificationOf(trunk.ID).sound.Store(uint64(trunk.Len()))
-	if err := c.Refs.AwaitConsumer(t.Context(), objectdb.Indexer); err != nil { // Its reads are not the check's.
-		t.Fatal(err)
-	}
+	c.LinesWith(root) // The table's reads are not the check's.
 	before := c.Packs.Counts().Reads
 	for i := range branches {
 		if err := k.verifyRef(t.Context(), c.Record(fmt.Sprint("refs/heads/topic", i))); err != nil {

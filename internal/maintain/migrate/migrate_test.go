@@ -9,9 +9,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
-	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 )
 
 var errCrash = errors.New("the power is cut")
@@ -71,22 +68,5 @@ func TestAClustersMigrationResumesWithTheStepThatWasCutShort(t *testing.T) {
 		if got := strings.Join(j.did, " "); got != want {
 			t.Errorf("with a crash in %q, it did %q", crashIn, got)
 		}
-	}
-}
-
-func TestFormat4MendsAnIndexThatLacksCommits(t *testing.T) {
-	c, git := pushtest.NewCluster(t), pushtest.NewClient()
-	tip := git.Commit(pushtest.Files{"a": "1"})
-	c.Push("refs/heads/topic", tip, git.Pack(tip))
-	if err := c.Refs.AwaitConsumer(t.Context(), objectdb.Indexer); err != nil {
-		t.Fatal(err)
-	}
-	c.Store.Index = index.NewMemory()
-	stores := Stores{Catalog: catalog.NewMemory(cluster.State{Version: cluster.Version{Format: 3}}), Refs: c.Refs, ObjectDB: c.Store}
-	if err := Steps.Cluster(t.Context(), stores, 4); err != nil {
-		t.Fatal(err)
-	}
-	if _, found, err := c.Store.NewReader(c.Repo).LocateRoot(t.Context(), tip); !found {
-		t.Errorf("the commit is not found (%v)", err)
 	}
 }

@@ -17,8 +17,6 @@ import (
 	"path/filepath"
 
 	"coppice.dev/coppice/internal/support/durable"
-
-	"coppice.dev/coppice/internal/repo/objectdb"
 )
 
 // Step is one change of what is stored. It has a Folder function or a Cluster function.
@@ -61,20 +59,15 @@ var Steps = Plan{
 	{Format: formatBucketSerials, Name: "give the bucket's marker an object for each serial number", Folder: splitBucketMarker},
 
 	{Format: formatSignedLandings, Name: "drop the cache of checkouts", Folder: dropCheckouts},
-	{Format: formatSignedLandings, Name: "place the index's commits by their first digits", Folder: placeRootsByPrefix},
 	{Format: formatSignedLandings, Name: "keep what the merge queue has landed", Cluster: keepLandings},
 	{Format: formatSignedLandings, Name: "settle what mends in place left in doubt", Cluster: settleDoubts},
 
 	{Format: formatSealedSecrets, Name: "mend the owners whose names were cut at a colon", Cluster: uncutOwners},
-	{Format: formatSealedSecrets, Name: "index every commit again", Cluster: indexAgain},
 
 	{Format: formatExactListings, Name: "hold the changes that no credential vouches for", Cluster: holdUnvouched},
 	{Format: formatExactListings, Name: "find the changes that landed beneath a squash", Cluster: findOverlooked},
 	{Format: formatExactListings, Name: "declare the user names that fleets share", Cluster: declareFleets},
 }
-
-// indexAgain makes up for the commits that the indexers of format 3 passed over. No miss is proof until the rescan has ended.
-func indexAgain(ctx context.Context, s Stores) error { return s.Refs.Rescan(ctx, objectdb.Indexer) }
 
 // dropCheckouts frees the disk that gateways used before trunk had a snapshot.
 func dropCheckouts(dir string) error { return durable.Empty(filepath.Join(dir, "checkouts")) }

@@ -1,18 +1,14 @@
 package objectdb
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/internal/support/wait"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // ErrAmbiguous means that several roots begin with the same digits.
@@ -20,65 +16,64 @@ var ErrAmbiguous = errors.New("that short id is ambiguous; give more of its digi
 
 // Expand returns the id of every root that an abbreviation matches, and perhaps of some that no line holds any longer.
 func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []object.ID, _ error) {
-	// A search that never finds anything tries each of trunk's lines, and ends once the index has all the ids that begin as its own.
-	s := Search{IDs: []object.ID{short.First}, Lacks: func(object.ID) bool { return true }}
-	var lost error
-	s.Try = func(ctx context.Context, records []*refdb.Record) error {
-		for _, record := range records {
-			parts, err := r.SoundParts(ctx, record)
+	var unread []line.Name
+	q := refstore.RootQuery{Repo: r.Repo.ID, Prefixes: [][]byte{short.First[:short.Digits/2]}, OneEach: true}
+	err := r.patiently(ctx, func(partial bool) error {
+		ids, unread, q.Partial = nil, nil, partial
+		for answer, err := range r.RefDB.FindRoots(ctx, q) {
 			if err != nil {
 				return err
 			}
-			for _, span := range parts {
-				more, err := span.expand(ctx, short)
-				if errors.Is(err, line.ErrLost) && !record.Exists() { // What the ref has left must not hide what it has.
-					lost, err = err, nil
-				}
-				if err != nil {
-					return err
-				}
-				ids = append(ids, more...)
+			for _, m := range answer.Matches {
+				ids = append(ids, idOf(m.ID))
+			}
+			for _, name := range answer.Unread {
+				unread = append(unread, nameOf(name))
 			}
 		}
 		return nil
+	})
+	if errors.Is(err, refstore.ErrCrowded) {
+		return nil, ErrAmbiguous
+	} else if err != nil {
+		return nil, err
 	}
-	key := index.Key{Kind: index.KindRootPrefix, Repo: r.Repo.ID, Name: string(short.First[:short.Digits/2])}
-	entries, err := r.readAfter(ctx, s, key)
+	records, err := r.RefDB.RemainingLines(ctx, r.Repo.ID, unread)
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range entries {
-		if id := object.SHA1.ID([]byte(e.Member)); short.Matches(id) {
-			ids = append(ids, id)
-		}
+	trunk, err := r.RefDB.Read(ctx, r.Repo.ID, r.Repo.Trunk)
+	if err != nil {
+		return nil, err
 	}
-	if len(entries) == index.MaxMembers {
-		return nil, ErrAmbiguous
+	if trunk.Exists() && trunk.Line.FirstLost() != nil { // No table need have what trunk has lost.
+		records = append(records, trunk)
 	}
-	if len(ids) == 0 {
-		return nil, lost
-	}
+	more, err := r.expandOn(ctx, records, short)
+	ids = slices.DeleteFunc(append(ids, more...), func(id object.ID) bool { return !short.Matches(id) })
 	slices.SortFunc(ids, object.ID.Compare)
+	if err != nil {
+		return nil, err
+	}
 	return slices.Compact(ids), nil
 }
 
-// readAfter returns the whole of a set, on the partition that a search settles. It is as patient as the search.
-func (r *Reader) readAfter(ctx context.Context, s Search, key index.Key) ([]index.Entry, error) {
-	var deadline time.Time
-	for {
-		if err := r.Locate(ctx, s); err != nil {
+// expandOn is Expand for the lines of some records.
+func (r *Reader) expandOn(ctx context.Context, records []*refdb.Record, short object.Abbreviation) (ids []object.ID, _ error) {
+	for _, record := range records {
+		parts, err := r.SoundParts(ctx, record)
+		if err != nil {
 			return nil, err
 		}
-		deadline = cmp.Or(deadline, time.Now().Add(timeouts.IndexCall))
-		entries, gaps, err := index.GetWithGaps(ctx, r.Index, key)
-		heard := lookups{answers: []answer{{topic: topicOf(key), gaps: gaps, err: err}}}
-		if !heard.inDoubt(s, r.Awaited) {
-			return entries, nil
-		}
-		if time.Now().After(deadline) || !wait.For(ctx, quorumPause) {
-			return nil, cmp.Or(err, index.ErrIncomplete)
+		for _, span := range parts {
+			more, err := span.expand(ctx, short)
+			if err != nil && (record.Exists() || !errors.Is(err, line.ErrLost)) { // What a ref has left must not hide what it has.
+				return nil, err
+			}
+			ids = append(ids, more...)
 		}
 	}
+	return ids, nil
 }
 
 // expand goes on past a pack that is known to be lost, and then returns that failure with the rest.

@@ -1,68 +1,63 @@
 package objectdb
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 
-	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// MendIndex writes the entries that the index lacks for some roots of a line. It returns for how many of those a miss
-// would have passed for proof.
-func (r *Reader) MendIndex(ctx context.Context, name line.Name, roots []pack.Root) (denied int, _ error) {
-	first, err := r.unindexed(ctx, name, roots)
-	if err != nil || len(first) == 0 {
-		return 0, err
+// auditedPerCall bounds one query (I7).
+const auditedPerCall = 128
+
+// AuditRoots returns for how many of some roots of a line a miss would pass for proof. If any, it has the table built again.
+func (r *Reader) AuditRoots(ctx context.Context, name line.Name, roots []pack.Root) (denied int, _ error) {
+	var missing []pack.Root
+	for some := range slices.Chunk(roots, auditedPerCall) {
+		more, err := r.unfiled(ctx, name, some)
+		if err != nil {
+			return 0, err
+		}
+		missing = append(missing, more...)
 	}
-	if err := r.RefDB.Feed().AwaitConsumer(ctx, Indexer); err != nil {
-		return 0, err
+	if len(missing) == 0 {
+		return 0, nil
 	}
-	missing, err := r.unindexed(ctx, name, roots)
-	if err != nil || len(missing) == 0 {
-		return 0, err
-	}
-	now, err := r.RefDB.Line(ctx, r.Repo.ID, name) // Entries are removed only after their positions.
+	now, err := r.RefDB.Line(ctx, r.Repo.ID, name) // Roots leave the table only after their positions.
 	if errors.Is(err, refdb.ErrNoLine) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	entries := index.Batch{Store: r.Index}
-	for i, gaps := range missing {
-		if roots[i].Position > now.Line.Visible() {
-			continue
-		}
-		err = cmp.Or(err, entries.Add(ctx, strictEntry(r.Repo.ID, roots[i].ID, name, clock.Now())))
-		if before, was := first[i]; was && len(gaps.Open) == 0 && slices.Equal(gaps.Closed, before.Closed) {
-			denied++
-		}
+	missing = slices.DeleteFunc(missing, func(root pack.Root) bool {
+		return root.Position > now.Line.Visible() || now.Line.Intact(root.Position) != nil
+	})
+	if len(missing) == 0 {
+		return 0, nil
 	}
-	return denied, cmp.Or(err, entries.Flush(ctx))
+	return len(missing), r.RefDB.RebuildTables(ctx, now.Key.Slot())
 }
 
-// unindexed returns which of some roots have no lasting entry for a line, each with the gaps of its partition.
-func (r *Reader) unindexed(ctx context.Context, name line.Name, roots []pack.Root) (map[int]index.Gaps, error) {
-	answers := make([]answer, len(roots))
-	asking, ctx := panics.WithContext(ctx)
-	asking.SetLimit(lookupsAtOnce)
-	for i, root := range roots {
-		asking.Go(func() error {
-			answers[i] = r.ask(ctx, root.ID)
-			return answers[i].err
-		})
+// unfiled returns those of some roots for which the shard of a line does not name it.
+func (r *Reader) unfiled(ctx context.Context, name line.Name, roots []pack.Root) ([]pack.Root, error) {
+	q, filed := refstore.RootQuery{Repo: r.Repo.ID, Of: name.Ref}, map[object.ID]bool{}
+	for _, root := range roots {
+		q.Prefixes = append(q.Prefixes, bytesOf(root.ID))
 	}
-	err, missing := asking.Wait(), map[int]index.Gaps{}
-	for i, a := range answers {
-		if !a.overflowed && !slices.Contains(a.lasting, name) {
-			missing[i] = a.gaps
+	for answer, err := range r.RefDB.FindRoots(ctx, q) {
+		if errors.Is(err, refstore.ErrCrowded) || slices.Contains(answer.Unread, refstore.Line{Ref: name.Ref, ID: name.ID}) {
+			return nil, nil // No miss would be proof.
+		} else if err != nil {
+			return nil, err
+		}
+		for _, m := range answer.Matches {
+			filed[idOf(m.ID)] = filed[idOf(m.ID)] || nameOf(m.Line) == name
 		}
 	}
-	return missing, err
+	return slices.DeleteFunc(slices.Clone(roots), func(root pack.Root) bool { return filed[root.ID] }), nil
 }

@@ -4,150 +4,200 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// lookupsAtOnce bounds the calls to the index that one search has under way.
+// lookupsAtOnce bounds the calls of Search.Within that one search has under way.
 const lookupsAtOnce = 16
 
 // linesPerRead bounds one read of the ref store.
 var linesPerRead = limit.Of(256, 2)
 
-// answer is what the index says of one id. A line that it names counts for nothing until its record and packs bear that out (I4).
-type answer struct {
-	id    object.ID
-	lines []line.Name
-	// lasting are those of the lines that more than a hint names.
-	lasting []line.Name
-	// topic stands for its partition, which has gaps.
-	topic refstore.Topic
-	gaps  index.Gaps
-	// overflowed says that the set has been too full for some lines.
-	overflowed bool
-	err        error
+// RootHint is the entry of the cache which says that a line may hold a root.
+func RootHint(repo cluster.RepoID, id object.ID, on line.Name) cache.Entry {
+	return cache.Entry{Key: rootKey(repo, id), Member: string(on.ID[:]) + on.Ref}
 }
 
-func (r *Reader) ask(ctx context.Context, id object.ID) answer {
-	key := rootKey(r.Repo.ID, id)
-	entries, gaps, err := index.GetWithGaps(ctx, r.Index, key)
-	a := answer{id: id, topic: topicOf(key), gaps: gaps, overflowed: len(entries) == index.MaxMembers, err: err}
-	for _, e := range entries {
-		if e.Member == index.Overflowed {
-			a.overflowed = true
-			continue
+func rootKey(repo cluster.RepoID, id object.ID) cache.Key {
+	return cache.Key{Kind: cache.KindRoot, Repo: repo, Name: string(bytesOf(id))}
+}
+
+// leads are the lines that may hold each of some ids. None counts for anything until its record and packs bear that out (I4).
+type leads map[object.ID][]line.Name
+
+// CachedLines returns the lines that the cache names for a root, the latest first.
+func (r *Reader) CachedLines(ctx context.Context, id object.ID) []line.Name {
+	return r.cached(ctx, id)[id]
+}
+
+func (r *Reader) cached(ctx context.Context, ids ...object.ID) leads {
+	keys, found := make([]cache.Key, len(ids)), leads{}
+	for i, id := range ids {
+		keys[i] = rootKey(r.Repo.ID, id)
+	}
+	for i, set := range r.Store.Cache.Get(ctx, keys...) {
+		for _, e := range set {
+			var name line.Name
+			name.Ref = e.Member[copy(name.ID[:], e.Member):]
+			found[ids[i]] = append(found[ids[i]], name)
 		}
-		var name line.Name
-		name.Ref = e.Member[copy(name.ID[:], e.Member):]
-		a.lines = append(a.lines, name)
-		if e.TTL == 0 {
-			a.lasting = append(a.lasting, name)
-		}
 	}
-	return a
+	return found
 }
 
-// IndexedLines returns the lines that the index now names for a root, the latest first.
-func (r *Reader) IndexedLines(ctx context.Context, id object.ID) ([]line.Name, error) {
-	a := r.ask(ctx, id)
-	return a.lines, a.err
-}
-
-// askWithin is ask, and goes on to the lines of the commits that a search names for what is no root.
-func (r *Reader) askWithin(ctx context.Context, s Search, id object.ID) (a answer) {
-	defer panics.Catch(&a.err)
-	if a = r.ask(ctx, id); len(a.lines) > 0 || s.Within == nil {
-		return a
+// cachedWithin is cached for all that a search lacks. For what has no line, it goes on to those of the commits that the search names.
+func (r *Reader) cachedWithin(ctx context.Context, s Search) leads {
+	ids := s.lacking()
+	found := r.cached(ctx, ids...)
+	if s.Within == nil {
+		return found
 	}
-	commits, err := s.Within(ctx, id)
-	for _, commit := range commits {
-		within := r.ask(ctx, commit)
-		a.lines, err = append(a.lines, within.lines...), cmp.Or(err, within.err)
-	}
-	a.err = cmp.Or(a.err, err)
-	return a
-}
-
-// lookups is the answers to one round of a search, and why any part of that was left undone.
-type lookups struct {
-	answers []answer
-	failure error
-}
-
-// inDoubt reports whether the index may yet name more lines for something that a search lacks.
-func (l lookups) inDoubt(s Search, awaited *Awaited) bool {
-	settled, _ := awaited.outcome()
-	return slices.ContainsFunc(l.answers, func(a answer) bool {
-		final := a.err == nil && a.isSettled(settled) && !awaited.owes(a.topic)
-		return s.Lacks(a.id) && !final
-	})
-}
-
-// needSettling reports whether the indexer has yet to be awaited for some answer.
-func (l lookups) needSettling(awaited *Awaited) bool {
-	settled, _ := awaited.outcome()
-	return slices.ContainsFunc(l.answers, func(a answer) bool { return !a.isSettled(settled) })
-}
-
-// isSettled reports whether the indexer has been awaited, and only after all the answer's gaps were closed.
-func (a answer) isSettled(settled map[index.Gap]bool) bool {
-	isUnsettled := func(g index.Gap) bool { return !settled[g] }
-	return settled != nil && !slices.ContainsFunc(slices.Concat(a.gaps.Open, a.gaps.Closed), isUnsettled)
-}
-
-// lookUp asks the index about all that a search lacks, and has it try the lines that are named. The error is the search's own.
-func (r *Reader) lookUp(ctx context.Context, s Search) (heard lookups, _ error) {
-	ids := slices.DeleteFunc(slices.Clone(s.IDs), func(id object.ID) bool { return !s.Lacks(id) })
-	heard.answers = make([]answer, len(ids))
+	commits := make([][]object.ID, len(ids))
 	var asking panics.Group
 	asking.SetLimit(lookupsAtOnce)
 	for i, id := range ids {
-		asking.Go(func() error {
-			heard.answers[i] = r.askWithin(ctx, s, id)
-			return heard.answers[i].err
-		})
-	}
-	heard.failure = asking.Wait()
-	for names := range InGrowingBatches(heard.untried(s)) {
-		records, errs := r.RefDB.Lines(ctx, r.Repo.ID, names)
-		for _, err := range errs {
-			if err != nil && !errors.Is(err, refdb.ErrNoLine) {
-				heard.failure = err
-			}
-		}
-		if err := s.try(ctx, records...); err != nil {
-			return heard, err
+		if found[id] == nil {
+			asking.Go(func() (err error) {
+				commits[i], err = s.Within(ctx, id)
+				return err
+			})
 		}
 	}
-	return heard, nil
+	_ = asking.Wait() // The shards know the trees of commits too.
+	within := r.cached(ctx, slices.Concat(commits...)...)
+	for i, id := range ids {
+		for _, commit := range commits[i] {
+			found[id] = append(found[id], within[commit]...)
+		}
+	}
+	return found
 }
 
-// untried yields each line once. An id's first nearly always holds it, so its next comes only if it is still lacking.
-func (l lookups) untried(s Search) iter.Seq[line.Name] {
-	return func(yield func(line.Name) bool) {
-		tried := map[line.Name]bool{}
-		for rank, more := 0, true; more; rank++ {
-			more = false
-			for _, a := range l.answers {
-				if rank >= len(a.lines) || !s.Lacks(a.id) {
-					continue
-				}
-				name := a.lines[rank]
-				if !tried[name] && !yield(name) {
-					return
-				}
-				more, tried[name] = true, true
+// lookup is one search under way.
+type lookup struct {
+	*Reader
+	Search
+	// tried has each line that it has read, and why that failed.
+	tried map[line.Name]error
+	// failure is why some line could not be tried.
+	failure error
+}
+
+func (r *Reader) newLookup(s Search) *lookup {
+	return &lookup{Reader: r, Search: s, tried: map[line.Name]error{}}
+}
+
+// inCache tries the lines that the cache names, and has it forget those that are gone. Like each step, it returns only the
+// search's own error.
+func (l *lookup) inCache(ctx context.Context) error {
+	found := l.cachedWithin(ctx, l.Search)
+	err := l.tryLines(ctx, l.inTurn(found))
+	for id, names := range found {
+		for _, name := range names {
+			if errors.Is(l.tried[name], refdb.ErrNoLine) {
+				gone := RootHint(l.Repo.ID, id, name)
+				gone.Removed = true
+				l.Store.Cache.Post(gone)
 			}
 		}
 	}
+	return err
+}
+
+// onShards tries the lines that each shard names as it answers, and then any that they have yet to read. It returns why the
+// shards may not have named them all.
+func (l *lookup) onShards(ctx context.Context, partial bool) (doubt, _ error) {
+	q := refstore.RootQuery{Repo: l.Repo.ID, Trees: l.Within != nil, Partial: partial}
+	for _, id := range l.lacking() {
+		q.Prefixes = append(q.Prefixes, bytesOf(id))
+	}
+	var unread []line.Name
+	for answer, err := range l.RefDB.FindRoots(ctx, q) {
+		found := leads{}
+		for _, m := range answer.Matches {
+			found[idOf(m.ID)] = append(found[idOf(m.ID)], nameOf(m.Line))
+		}
+		for _, name := range answer.Unread {
+			unread = append(unread, nameOf(name))
+		}
+		if err := l.tryLeads(ctx, found); err != nil || l.done() {
+			return nil, err
+		}
+		doubt = cmp.Or(err, doubt)
+	}
+	if errors.Is(doubt, refstore.ErrCrowded) {
+		doubt = fmt.Errorf("commit %s: %w", l.lacking()[0], ErrCrowdedOut)
+	}
+	return doubt, l.tryLines(ctx, slices.Values(unread))
+}
+
+// tryLeads tells the cache of the line on which each id was found, so that the next search for it asks no shard.
+func (l *lookup) tryLeads(ctx context.Context, found leads) error {
+	lacked := l.lacking()
+	err := l.tryLines(ctx, l.inTurn(found))
+	for _, id := range slices.DeleteFunc(lacked, l.Lacks) {
+		for _, name := range slices.Backward(found[id]) {
+			if failure, wasTried := l.tried[name]; wasTried && failure == nil {
+				l.Store.Cache.Post(RootHint(l.Repo.ID, id, name))
+				break
+			}
+		}
+	}
+	return err
+}
+
+// inTurn yields the first line of each id, which nearly always holds it, and its next only if it is still lacking.
+func (l *lookup) inTurn(found leads) iter.Seq[line.Name] {
+	return func(yield func(line.Name) bool) {
+		for rank, more := 0, true; more; rank++ {
+			more = false
+			for _, id := range l.IDs {
+				if rank >= len(found[id]) || !l.Lacks(id) {
+					continue
+				}
+				if more = true; !yield(found[id][rank]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// tryLines has the search try those of some lines that it has not, until it is done.
+func (l *lookup) tryLines(ctx context.Context, names iter.Seq[line.Name]) error {
+	untried := func(yield func(line.Name) bool) {
+		for name := range names {
+			if _, wasTried := l.tried[name]; wasTried {
+				continue
+			}
+			if l.tried[name] = nil; !yield(name) {
+				return
+			}
+		}
+	}
+	for batch := range InGrowingBatches(untried) {
+		records, errs := l.RefDB.Lines(ctx, l.Repo.ID, batch)
+		for i, err := range errs {
+			if l.tried[batch[i]] = err; err != nil && !errors.Is(err, refdb.ErrNoLine) {
+				l.failure = err
+			}
+		}
+		if err := l.try(ctx, records...); err != nil || l.done() {
+			return err
+		}
+	}
+	return nil
 }
 
 // InGrowingBatches is for reading records. It makes the first batch of one item, which is often enough, and later ones large.

@@ -2,7 +2,7 @@
 //
 // There is no table of all a repository's objects. A request opens a [Reader], starts from the record of a ref,
 // and searches a [Scope], which is a few spans of lines. So all that it finds was reached from a record (I4).
-// To find one by id, [Reader.Locate] says which records to read. It goes by the index, which indexer.go derives from them.
+// To find one by id, [Reader.Locate] says which records to read. It goes by the shards' tables of commits, which roots.go fills.
 //
 // A pack may be compacted away under a slow request, which then plans again with [Reader.Replan]. The package
 // also stores the results of compaction (rewrite.go), for workers and for a push that finds them behind.
@@ -48,9 +48,9 @@ type Store struct {
 	shunned *sync.Map
 
 	// shortening has, by its first pack, each compaction that Shorten has begun.
-	shortening               singleflight.Group
-	objects                  *objectCache
-	reindexing, snapshotting singleflight.Group
+	shortening   singleflight.Group
+	objects      *objectCache
+	snapshotting singleflight.Group
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
@@ -80,7 +80,7 @@ type Reader struct {
 	SkipLost bool
 	// LostBase, if not nil, returns the content of a delta's base that may have been in a lost pack.
 	LostBase func(context.Context, object.ID) ([]byte, error)
-	// Awaited, if not nil, is shared with the other Readers of a request.
+	// Awaited may be replaced with one that the other Readers of a request share.
 	Awaited *Awaited
 	packs   packstore.Store
 	lines   map[line.ID]*Line
@@ -99,7 +99,7 @@ func (s *Store) NewReader(repo *cluster.Repo) *Reader {
 
 // NewReaderThrough returns a Reader that reads from a view of s.Packs, such as the uncached one.
 func (s *Store) NewReaderThrough(repo *cluster.Repo, packs packstore.Store) *Reader {
-	return &Reader{Store: s, Repo: repo, packs: packs, lines: map[line.ID]*Line{}}
+	return &Reader{Store: s, Repo: repo, Awaited: new(Awaited), packs: packs, lines: map[line.ID]*Line{}}
 }
 
 // Line is an open line.

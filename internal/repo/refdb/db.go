@@ -75,6 +75,16 @@ func (db *DB) Cache() cache.Cache { return db.cache }
 // Feed is that of the store's changes.
 func (db *DB) Feed() refstore.Feed { return db.store }
 
+// FindRoots is that of the ref store.
+func (db *DB) FindRoots(ctx context.Context, q refstore.RootQuery) iter.Seq2[refstore.FoundRoots, error] {
+	return db.store.FindRoots(ctx, q)
+}
+
+// RebuildTables is that of the ref store.
+func (db *DB) RebuildTables(ctx context.Context, slot cluster.Slot) error {
+	return db.store.RebuildTables(ctx, slot)
+}
+
 // Repo returns the repository that has an id, or nil if that has been deleted. It fails if this node has yet to hear of it.
 func (db *DB) Repo(id cluster.RepoID) (*cluster.Repo, error) {
 	state := db.catalog.State()

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -13,16 +12,16 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// lateIndexer is a store whose indexer is always 20 s behind.
-type lateIndexer struct{ refstore.Store }
-
-func (s lateIndexer) AwaitConsumer(ctx context.Context, name string) error {
-	time.Sleep(20 * time.Second)
-	return s.Store.AwaitConsumer(ctx, name)
-}
-
-func TestALateIndexerDelaysOnlyThoseWhoNeedIt(t *testing.T) {
-	late := func(c *pushtest.Cluster) *pushtest.Cluster { return c.Gateway(lateIndexer{c.Refs}, c.Packs) }
+func TestATableThatIsBeingBuiltDelaysOnlyThoseWhoNeedIt(t *testing.T) {
+	late := func(c *pushtest.Cluster) *pushtest.Cluster {
+		built := time.Now().Add(20 * time.Second)
+		return c.Gateway(pushtest.Searched{Store: c.Refs, Before: func(refstore.RootQuery) error {
+			if time.Now().Before(built) {
+				return refstore.ErrBuilding
+			}
+			return nil
+		}}, c.Packs)
+	}
 	onSiteOf(t, late, func(t *testing.T, s *site) {
 		var waiting sync.WaitGroup
 		defer waiting.Wait()

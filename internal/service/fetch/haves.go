@@ -159,11 +159,14 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 			return step(ctx)
 		}
 	}
-	inIndex := func(ctx context.Context) error {
-		return search.ask(ctx, s.reader.TryIndexed, search.remaining()[:min(len(search.missing), maxIndexedHaves)], maxIndexedHaves)
+	first := func(how lookup) step {
+		return func(ctx context.Context) error {
+			return search.ask(ctx, how, search.remaining()[:min(len(search.missing), maxIndexedHaves)], maxIndexedHaves)
+		}
 	}
-	err := search.run(ctx, search.onTrunk, ifWorth(indexWorthBytes, inIndex),
-		ifWorth(listingWorthBytes, search.onLatestTrunk), ifWorth(listingWorthBytes, search.amongTips))
+	err := search.run(ctx, search.onTrunk, ifWorth(indexWorthBytes, first(s.reader.TryCached)),
+		ifWorth(listingWorthBytes, search.onLatestTrunk), ifWorth(listingWorthBytes, first(search.tryShards)),
+		ifWorth(listingWorthBytes, search.amongTips))
 	return common, err
 }
 

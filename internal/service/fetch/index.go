@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"math"
+	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -10,21 +11,46 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// maxIndexMisses is how many ids the index may lack before a step stops asking it, so that a request for thousands of
-// made-up ids costs it little.
+// maxIndexMisses is how many ids a lookup may miss before its step stops, so that a request for thousands of
+// made-up ids costs little.
 var maxIndexMisses = limit.Of(128, 3)
 
-// inIndex searches the lines that the index names now.
-func (s *search) inIndex(ctx context.Context) error {
-	return s.ask(ctx, s.reader.TryIndexed, s.remaining(), maxIndexMisses)
+// A lookup is one of objectdb's ways to find lines by id.
+type lookup = func(context.Context, objectdb.Search) error
+
+// inCache searches the lines that the cache names.
+func (s *search) inCache(ctx context.Context) error {
+	return s.ask(ctx, s.reader.TryCached, s.remaining(), maxIndexMisses)
+}
+
+// onShards searches the lines that the shards name at once.
+func (s *search) onShards(ctx context.Context) error {
+	return s.ask(ctx, s.tryShards, s.remaining(), maxIndexMisses)
+}
+
+// tryShards notes the ids for which every shard has answered, so that locate need not ask them again.
+func (s *search) tryShards(ctx context.Context, asked objectdb.Search) error {
+	isProof, err := s.reader.TryShards(ctx, asked)
+	if isProof && s.failure == nil {
+		for _, id := range asked.IDs {
+			s.settled.add(id)
+		}
+	}
+	return err
 }
 
 // locate is the step that proves. Unless it fails, no line has as a root any of the first so many ids that it leaves missing.
 func (s *search) locate(misses int) step {
-	return func(ctx context.Context) error { return s.ask(ctx, s.reader.Locate, s.remaining(), misses) }
+	prove := func(ctx context.Context, asked objectdb.Search) error {
+		if asked.IDs = slices.DeleteFunc(slices.Clone(asked.IDs), s.settled.has); len(asked.IDs) == 0 {
+			return nil
+		}
+		return s.reader.Locate(ctx, asked)
+	}
+	return func(ctx context.Context) error { return s.ask(ctx, prove, s.remaining(), misses) }
 }
 
-// onEveryRef finds all the commits that a ref reaches, however many others are missing. It asks the refs or the index,
+// onEveryRef finds all the commits that a ref reaches, however many others are missing. It asks the refs or the tables of commits,
 // whichever has fewer to try.
 func (s *search) onEveryRef(ctx context.Context) error {
 	tooMany := min(len(s.missing), maxScannedKeys)
@@ -36,7 +62,7 @@ func (s *search) onEveryRef(ctx context.Context) error {
 }
 
 // ask has objectdb look for some ids in batches, until it has missed so many.
-func (s *search) ask(ctx context.Context, how func(context.Context, objectdb.Search) error, ids []object.ID, misses int) error {
+func (s *search) ask(ctx context.Context, how lookup, ids []object.ID, misses int) error {
 	asked := objectdb.Search{Lacks: s.missing.has, Try: s.onLines}
 	if s.content && s.Args.Filter != "" {
 		asked.Within = s.commitsWith

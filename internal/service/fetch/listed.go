@@ -75,7 +75,7 @@ func (f *Fetcher) forgetRecords(repo *cluster.Repo, wants []object.ID) {
 }
 
 // RefOf returns the ref that a wanted commit is likely to be on, or "". If another node listed it, that takes a
-// lookup in the index, which the search for the commit then need not repeat.
+// lookup in the cache, which the search for the commit then need not repeat.
 func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) string {
 	if ref := f.namedRef(repo, id); ref != "" {
 		return ref
@@ -87,7 +87,7 @@ func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) s
 			return repo.Trunk
 		}
 	}
-	lines, _ := reader.IndexedLines(ctx, id)
+	lines := reader.CachedLines(ctx, id)
 	if len(lines) == 0 {
 		return ""
 	}

@@ -28,7 +28,7 @@ func TestOnlyFetchesThatEndInNotOurRefAreCountedAsSuch(t *testing.T) {
 	const name = "coppice_fetch_not_our_ref_total"
 	w := newWorld(t, 0)
 	tip := w.edit(trunk, "README", 0)
-	pinsDown := partlyDown{Store: w.Refs, kind: refstore.KindPin}
+	shardDown := partlyDown{Store: w.Refs, ref: agents + "down"}
 	for _, c := range []struct {
 		what    string
 		refs    refstore.Store
@@ -40,7 +40,7 @@ func TestOnlyFetchesThatEndInNotOurRefAreCountedAsSuch(t *testing.T) {
 		{what: "a tip", refs: w.Refs, wants: []object.ID{tip}, served: true},
 		{what: "a made-up id", refs: w.Refs, wants: []object.ID{{1}}, counted: 1},
 		{what: "a tip and two made-up ids", refs: w.Refs, wants: []object.ID{tip, {1}, {2}}, counted: 1},
-		{what: "a made-up id while a store is down", refs: pinsDown, wants: []object.ID{{1}}},
+		{what: "a made-up id while a store is down", refs: shardDown, wants: []object.ID{{1}}},
 		{what: "a tip with a made-up filter", refs: w.Refs, wants: []object.ID{tip}, filter: "nonsense"},
 	} {
 		w.fetcher = fetch.New(w.Gateway(c.refs, w.Packs).Store, fetch.Config{})

@@ -42,6 +42,8 @@ type search struct {
 	failure error
 	// searched holds how much of each line has been tried.
 	searched map[line.ID]line.Position
+	// settled holds the ids for which every shard has named its lines.
+	settled set
 	// tipsSeen is how many listed refs it has looked at.
 	tipsSeen int
 	// scanned holds the lines that it has read on the off chance.
@@ -56,7 +58,7 @@ type step = func(context.Context) error
 func (s *session) newSearch(ids []object.ID, accept func(want) (bool, error)) *search {
 	missing := make(set, len(ids))
 	order := slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return !missing.add(id) })
-	return &search{session: s, missing: missing, order: order, accept: accept, searched: map[line.ID]line.Position{}}
+	return &search{session: s, missing: missing, order: order, accept: accept, settled: set{}, searched: map[line.ID]line.Position{}}
 }
 
 // run takes steps until nothing is missing.

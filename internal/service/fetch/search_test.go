@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -117,7 +118,7 @@ func TestACommitIsFoundThoughItsPushCouldWriteNoHint(t *testing.T) {
 	w.crowd()
 	w.readsToMiss()
 	cutOff := w.Gateway(w.Refs, w.Packs)
-	cutOff.Store.Index = unwritable{w.Index}
+	cutOff.Store.Cache = cache.NewMemory()
 	for i, commits := range []int{1, 1, 3} {
 		var wants []object.ID
 		old := tip
@@ -134,7 +135,7 @@ func TestACommitIsFoundThoughItsPushCouldWriteNoHint(t *testing.T) {
 	}
 }
 
-// partlyDown is a ref store that cannot read the keys of one ref, nor hear of its shard's feed, or else cannot list one kind of key.
+// partlyDown is a ref store that cannot read the keys of one ref, nor ask its shard for commits, or else cannot list one kind of key.
 type partlyDown struct {
 	refstore.Store
 	ref  string
@@ -151,11 +152,13 @@ func (d partlyDown) Read(ctx context.Context, queries ...refstore.Query) []refst
 	return results
 }
 
-func (d partlyDown) AwaitConsumer(ctx context.Context, name string) error {
+func (d partlyDown) FindRoots(ctx context.Context, q refstore.RootQuery) iter.Seq2[refstore.FoundRoots, error] {
 	if d.ref != "" {
-		return refstore.ErrUnavailable
+		return func(yield func(refstore.FoundRoots, error) bool) {
+			yield(refstore.FoundRoots{}, refstore.ErrUnavailable)
+		}
 	}
-	return d.Store.AwaitConsumer(ctx, name)
+	return d.Store.FindRoots(ctx, q)
 }
 
 func (d partlyDown) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
@@ -171,7 +174,7 @@ func TestNotOurRefIsNeverSaidWhileAStoreIsSilent(t *testing.T) {
 	w.commit(agents+"down", pushtest.Files{"file": "down"}, base)
 	sound := w.commit(agents+"sound", pushtest.Files{"file": "sound"}, base)
 	for _, refs := range []partlyDown{
-		{Store: w.Refs, ref: agents + "down"}, {Store: w.Refs, kind: refstore.KindRef}, {Store: w.Refs, kind: refstore.KindPin},
+		{Store: w.Refs, ref: agents + "down"}, {Store: w.Refs, kind: refstore.KindRef},
 	} {
 		w.fetcher = fetch.New(w.Gateway(refs, w.Packs).Store, fetch.Config{})
 		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true})
@@ -182,19 +185,19 @@ func TestNotOurRefIsNeverSaidWhileAStoreIsSilent(t *testing.T) {
 	}
 }
 
-func TestMadeUpIDsCostTheIndexABoundedNumberOfLookups(t *testing.T) {
+func TestMadeUpIDsCostTheShardsABoundedNumberOfLookups(t *testing.T) {
 	w := newWorld(t, 0)
 	tip := w.edit(trunk, "README", 0)
 	ids := make([]object.ID, 5000)
 	for i := range ids {
 		ids[i] = object.ID{1, byte(i), byte(i >> 8)}
 	}
-	before := w.Index.Counts().Gets
+	before := w.Refs.Counts().Searches
 	if _, err := w.ask(&protocol.FetchRequest{Wants: ids, Done: true}); !strings.Contains(fmt.Sprint(err), "not our ref") {
 		t.Errorf("the client was told: %v", err)
 	}
 	must(w.ask(&protocol.FetchRequest{Wants: []object.ID{tip}, Shallows: ids, Depth: protocol.InfiniteDepth, Done: true}))
-	if gets := w.Index.Counts().Gets - before; gets > 600 {
+	if gets := w.Refs.Counts().Searches - before; gets > 5 {
 		t.Errorf("it took %d lookups", gets)
 	}
 }
@@ -263,6 +266,7 @@ func TestAClosingNodeEndsALongSearchOfTheSharedLines(t *testing.T) {
 	}
 	w.fetcher = fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{Closing: closing})
 	close(closing)
+	w.LinesWith(base) // The table's reads are not the fetch's.
 	before := w.Packs.Counts().Reads
 	_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Filter: "blob:none", Done: true})
 	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "is stopping") || reads > freeLines+8 {
@@ -288,6 +292,3 @@ func TestACommitThatDoesNotExistCostsNoSearchOfTheSharedLines(t *testing.T) {
 }
 
 // unwritable is an index that cannot be written.
-type unwritable struct{ index.Store }
-
-func (unwritable) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }

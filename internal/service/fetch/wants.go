@@ -79,12 +79,12 @@ func (s *session) resolveWants(ctx context.Context) error {
 func (s *search) likelySteps() []step {
 	switch {
 	case len(s.missing) <= fewIDs && s.Args.Filter == "": // most likely tips
-		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.amongTips, s.onSharedLines}
+		return []step{s.onNamedRefs, s.onTrunk, s.inCache, s.onLatestTrunk, s.onShards, s.amongTips, s.onSharedLines}
 	case len(s.missing) <= fewIDs:
-		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.onSharedLines, s.amongTips}
+		return []step{s.onNamedRefs, s.onTrunk, s.inCache, s.onLatestTrunk, s.onShards, s.onSharedLines, s.amongTips}
 	case s.Args.Filter != "" && len(s.Args.Haves) == 0: // most likely the files of a checkout
-		return []step{s.onTrunk, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.inIndex}
+		return []step{s.onTrunk, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.inCache, s.onShards}
 	default:
-		return []step{s.onNamedRefs, s.amongTips, s.onTrunk, s.onLatestTrunk, s.inIndex, s.onSharedLines}
+		return []step{s.onNamedRefs, s.amongTips, s.onTrunk, s.onLatestTrunk, s.inCache, s.onShards, s.onSharedLines}
 	}
 }

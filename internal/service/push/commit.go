@@ -11,7 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -109,16 +109,16 @@ func (p *push) mayCreate(ctx context.Context, u *update) error {
 }
 
 // startIndexing begins to write hints of where a build's new roots are, and returns the function that waits for them. They go
-// beside the swap. If they fail, a search by id waits for the indexer.
+// beside the swap. If they are lost, a search by id asks every shard.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func()) {
 	if len(b.arrivals) == 0 || u.Ref == p.Repo.Trunk {
 		return func() {}
 	}
-	entries := make([]index.Entry, len(b.arrivals))
+	entries := make([]cache.Entry, len(b.arrivals))
 	for i, id := range b.arrivals {
 		entries[i] = objectdb.RootHint(p.Repo.ID, id, b.Line.Name)
 	}
 	var saving panics.WaitGroup
-	saving.Go(func() { _ = p.store.Index.Put(ctx, entries...) })
+	saving.Go(func() { p.store.Cache.Put(ctx, entries...) })
 	return saving.Wait
 }

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -221,14 +222,10 @@ func TestAPushWhoseReplyIsLostDoesNotApplyAgainOnceForcesRestoreItsOldTip(t *tes
 	})
 }
 
-type unwritable struct{ index.Store }
-
-func (unwritable) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
-
 func TestAPushThatCanWriteNoHintLandsAndItsCommitCanBeLocated(t *testing.T) {
 	hereAndForwarded(t, func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster) {
 		gateway := through(c.Refs)
-		gateway.Store.Index = unwritable{c.Index}
+		gateway.Store.Cache = cache.NewMemory()
 		tip := edits(git, first, "src/a", 1)
 		gateway.Push(topic, tip, git.Pack(tip, first))
 		if _, found, err := c.Store.NewReader(c.Repo).LocateRoot(t.Context(), tip); !found {
@@ -242,13 +239,9 @@ func TestAnAmendHintsOnlyItsNewCommitAndTheOthersCanStillBeLocated(t *testing.T)
 	kept := edits(git, first, "src/a", 2)
 	old, amended := edits(git, kept, "src/b", 1), edits(git, kept, "src/c", 1)
 	c.Push(topic, old, git.Pack(old, first))
-	amend, hints := c.Request(topic, old, amended, git.Pack(amended, old)), 0
-	c.Store.Index = putsThrough{c.Index, func(ctx context.Context, entries ...index.Entry) error {
-		hints += len(entries)
-		return c.Index.Put(ctx, entries...)
-	}}
-	if err := c.Pusher.Push(t.Context(), amend)[0].Err; err != nil || hints != 1 {
-		t.Errorf("it wrote %d hints: %v", hints, err)
+	c.Push(topic, amended, git.Pack(amended, old))
+	if lines := c.Store.NewReader(c.Repo).CachedLines(t.Context(), kept); len(lines) != 1 {
+		t.Errorf("a commit that was kept has the hints %v", lines)
 	}
 	for _, id := range []object.ID{kept, amended} {
 		if _, found, err := c.Store.NewReader(c.Repo).Discover(t.Context(), id); !found {

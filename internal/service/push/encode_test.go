@@ -414,8 +414,8 @@ func TestALongPushHintsOnlyAtItsLastCommitsAndAllAreFound(t *testing.T) {
 	c.Push(topic, tip, git.Pack(tip, first))
 	reader := c.Store.NewReader(c.Repo)
 	for id, want := range map[object.ID]int{early: 0, tip: 1} {
-		if lines, err := reader.IndexedLines(t.Context(), id); len(lines) != want {
-			t.Errorf("a commit has %d hints, and should have %d (%v)", len(lines), want, err)
+		if lines := reader.CachedLines(t.Context(), id); len(lines) != want {
+			t.Errorf("a commit has %d hints, and should have %d", len(lines), want)
 		}
 	}
 	if _, found, err := reader.LocateRoot(t.Context(), early); !found {

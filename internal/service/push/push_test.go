@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
@@ -341,29 +340,28 @@ func TestOfManyContendersOneWinsAndTheRestWriteNothing(t *testing.T) {
 	}
 }
 
-func TestAPushOfSeveralRefsWaitsForTheIndexerOnce(t *testing.T) {
-	for name, outcome := range map[string]error{"it catches up": nil, "it does not": errors.New("stuck")} {
-		t.Run(name, func(t *testing.T) {
-			c, git, root := start(t)
-			req := push.Request{Repo: c.Repo}
-			var sent []object.ID
-			for i := range 4 {
-				unsent := edits(git, root, fmt.Sprint(i), 1)
-				sent = append(sent, unsent)
-				req.Commands = append(req.Commands, protocol.Update{Ref: fmt.Sprint("refs/heads/b", i), New: edits(git, unsent, "x", 1)})
-			}
-			tips := []object.ID{req.Commands[0].New, req.Commands[1].New, req.Commands[2].New, req.Commands[3].New}
-			req.Pack = git.Pack(git.Commit(Files{}, tips...), sent...)
-			var waits atomic.Int64
-			c.Refs.Consume(refstore.Consumer{Name: objectdb.Indexer, Take: func(context.Context, refstore.Batch) error {
-				waits.Add(1)
-				return outcome
-			}})
-			for _, result := range c.Pusher.Push(t.Context(), req) {
-				if result.Err == nil || waits.Load() != 1 {
-					t.Errorf("after %d waits, %s ended in %v", waits.Load(), result.Ref, result.Err)
-				}
-			}
-		})
+func TestAPushOfSeveralRefsWaitsForASilentShardOnce(t *testing.T) {
+	c, git, root := start(t)
+	req := push.Request{Repo: c.Repo}
+	var sent []object.ID
+	for i := range 4 {
+		unsent := edits(git, root, fmt.Sprint(i), 1)
+		sent = append(sent, unsent)
+		req.Commands = append(req.Commands, protocol.Update{Ref: fmt.Sprint("refs/heads/b", i), New: edits(git, unsent, "x", 1)})
+	}
+	tips := []object.ID{req.Commands[0].New, req.Commands[1].New, req.Commands[2].New, req.Commands[3].New}
+	req.Pack = git.Pack(git.Commit(Files{}, tips...), sent...)
+	var waits atomic.Int64
+	gateway := c.Gateway(Searched{Store: c.Refs, Before: func(q refstore.RootQuery) error {
+		if q.Partial {
+			return refstore.ErrPartial
+		}
+		waits.Add(1)
+		return refstore.ErrUnavailable
+	}}, c.Packs)
+	for _, result := range gateway.Pusher.Push(t.Context(), req) {
+		if !errors.Is(result.Err, refstore.ErrUnavailable) || waits.Load() != 1 {
+			t.Errorf("after %d waits, %s ended in %v", waits.Load(), result.Ref, result.Err)
+		}
 	}
 }

@@ -295,6 +295,7 @@ func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
 			base, tip := set(c, gateway, git, first)
 			request := gateway.Request("refs/heads/part-2", object.ID{}, tip, git.Pack(tip, base))
 			request.Nearby = func(context.Context) []string { return append(shown, "refs/heads/part-1") }
+			c.LinesWith(first) // The table's reads are not the push's.
 			records, packs = -c.Refs.Counts().Keys, -c.Packs.Counts().Reads
 			if err := gateway.Pusher.Push(t.Context(), request)[0].Err; err != nil {
 				t.Fatal(err)

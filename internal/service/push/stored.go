@@ -9,7 +9,6 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -244,7 +243,7 @@ func (s *stored) addParents(ctx context.Context) bool {
 }
 
 // addTips takes in the lines of the stored commits to which the push moves its refs. A shallow client that has negotiated
-// those leaves out whatever their trees hold. It asks the index, as the negotiation did, and reports false if it did so before.
+// those leaves out whatever their trees hold. It reports false if it did so before.
 func (s *stored) addTips(ctx context.Context) bool {
 	if s.hasTips {
 		return false
@@ -263,13 +262,18 @@ func (s *stored) addLinesOf(ctx context.Context, tips []object.ID) {
 	if len(tips) == 0 || s.isStranded(ctx) {
 		return
 	}
-	s.note(s.reader.TryIndexed(ctx, objectdb.Search{
+	search := objectdb.Search{
 		IDs: tips, Lacks: lacks,
 		Try: func(ctx context.Context, records []*refdb.Record) error {
 			s.addAll(ctx, slices.Clone(records))
 			return nil
 		},
-	}))
+	}
+	s.note(s.reader.TryCached(ctx, search))
+	if slices.ContainsFunc(tips, lacks) {
+		_, err := s.reader.TryShards(ctx, search)
+		s.note(err)
+	}
 }
 
 // rootIn is FindRoot for some of the lines at hand. It prefers a copy that rests on no lost pack, since a line that a
@@ -312,11 +316,10 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, boo
 		if s.isStranded(ctx) {
 			return false
 		}
-		search := s.reader.LocateRoot
-		if errors.Is(s.failure, refstore.ErrUnavailable) || errors.Is(s.failure, index.ErrUnavailable) {
-			search = s.reader.Discover // Each proof would take as long to fail.
+		if errors.Is(s.failure, refstore.ErrUnavailable) {
+			s.reader.Awaited.GiveUp() // Each proof would take as long to fail.
 		}
-		root, found, err := search(ctx, id)
+		root, found, err := s.reader.LocateRoot(ctx, id)
 		if found {
 			err = s.add(ctx, root.Line.Line)
 		}

@@ -5,6 +5,8 @@ type Kind byte
 
 // The kinds of entry.
 const (
+	// KindRoot maps the id of a commit or a tag to lines that may hold it.
+	KindRoot Kind = 'c'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
 	// KindFetched maps a caller to the lines that it has fetched with a filter.

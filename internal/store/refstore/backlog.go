@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -44,22 +43,6 @@ type job struct {
 	work         func(context.Context) error
 	failure      error
 }
-
-// A Topic names a queue whose jobs matter only to some of those who wait for the consumer.
-type Topic uint16
-
-// OwedError ends the wait for a consumer that has taken everything, but cannot finish its work on some topics just now.
-// It wraps ErrUnavailable, and is as good as success for a caller who needs none of those.
-type OwedError struct {
-	// Topics are in order.
-	Topics []Topic
-}
-
-func (e *OwedError) Error() string {
-	return fmt.Sprintf("%v: a part of the work on some shard's changes keeps failing", ErrUnavailable)
-}
-
-func (e *OwedError) Unwrap() error { return ErrUnavailable }
 
 // NewBacklog returns an empty one.
 func NewBacklog() *Backlog {
@@ -131,29 +114,8 @@ func (b *Backlog) Progress() (added, done int, failure error) {
 	return b.added, done, failure
 }
 
-// Stuck returns the topics of all the jobs that are left, if every one has a topic and some have failed.
-func (b *Backlog) Stuck() (topics []Topic) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	failed := false
-	for queue, jobs := range b.queues {
-		topic, ok := queue.(Topic)
-		if !ok {
-			return nil
-		}
-		topics, failed = append(topics, topic), failed || jobs[0].failure != nil
-	}
-	if !failed {
-		return nil
-	}
-	return topics
-}
-
-// IsFull reports whether the feed must stop reading ahead. A nil Backlog has no room.
+// IsFull reports whether the feed must stop reading ahead.
 func (b *Backlog) IsFull() bool {
-	if b == nil {
-		return true
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.bytes >= maxBacklogBytes

@@ -22,6 +22,8 @@ type Memory struct {
 	Labeler Labeler
 	// Holder must be set before Census is called.
 	Holder Holder
+	// Roots must be set before FindRoots is called.
+	Roots RootReader
 
 	mu        sync.Mutex
 	epoch     cluster.Epoch
@@ -35,6 +37,7 @@ type Memory struct {
 	changes int
 	changed chan struct{}
 	feeds   sync.Map // a consumer's name to *memoryFeed
+	lines   sync.Map // memoryLineKey to memoryLine
 }
 
 // Counts says how often a Memory was called, so that tests can assert costs.
@@ -44,8 +47,8 @@ type Counts struct {
 	Swaps, Lists int
 	// Listed is the number of entries that lists have yielded, and Changes that of calls for changes.
 	Listed, Changes int
-	// Labelled is the number of queries for labels.
-	Labelled int
+	// Labelled is the number of queries for labels, and Searches that of queries for roots.
+	Labelled, Searches int
 }
 
 // NewMemory returns an empty store in epoch 1.

@@ -12,8 +12,8 @@ type memoryFeed struct {
 	Consumer
 	// taking is a lock for which a test's fake clock does not wait.
 	taking chan struct{}
-	// taken counts changes. rescans counts those that were asked for, and rescanned those that have been made up for.
-	taken, rescans, rescanned int
+	// taken counts changes.
+	taken int
 }
 
 // Consume gives the store a consumer, in place of any of that name. It runs only when it is awaited, which is as late as the
@@ -39,11 +39,10 @@ func (m *Memory) AwaitConsumer(_ context.Context, name string) error {
 	defer func() { <-f.taking }()
 	m.mu.Lock()
 	var batch Batch
-	changes, rescans := m.changes, f.rescans
-	if behind := changes - f.taken; behind <= len(m.history) && rescans == f.rescanned {
+	changes := m.changes
+	if behind := changes - f.taken; behind <= len(m.history) {
 		batch.Changes = m.history[len(m.history)-behind:]
 	} else {
-		batch.Rescanned = m.sorted(func(Key) bool { return true })
 		for slot := range cluster.Slot(cluster.Slots) {
 			batch.Missed = append(batch.Missed, slot)
 		}
@@ -52,17 +51,6 @@ func (m *Memory) AwaitConsumer(_ context.Context, name string) error {
 	if err := f.Take(context.Background(), batch); err != nil {
 		return fmt.Errorf("%w: %s is behind: %s", ErrUnavailable, name, err.Error())
 	}
-	f.taken, f.rescanned = changes, rescans
+	f.taken = changes
 	return nil
-}
-
-// Rescan implements Feed.
-func (m *Memory) Rescan(_ context.Context, name string) error {
-	f, err := m.feed(name)
-	if err == nil {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		f.rescans++
-	}
-	return err
 }

@@ -9,7 +9,7 @@ import (
 
 func TestMemoryKeepsTheContract(t *testing.T) {
 	store := refstore.NewMemory()
-	store.Labeler, store.Holder = storetest.Labeler, storetest.Holder
+	store.Labeler, store.Holder, store.Roots = storetest.Labeler, storetest.Holder, new(storetest.Roots)
 	storetest.Run(t, store, 1)
 }
 

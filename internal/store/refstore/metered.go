@@ -50,10 +50,10 @@ func charge(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// AwaitConsumer implements Feed.
-func (m Metered) AwaitConsumer(ctx context.Context, name string) error {
+// FindRoots charges as for a scan.
+func (m Metered) FindRoots(ctx context.Context, q RootQuery) iter.Seq2[FoundRoots, error] {
 	if err := charge(ctx, scanWorkBytes); err != nil {
-		return err
+		return func(yield func(FoundRoots, error) bool) { yield(FoundRoots{}, err) }
 	}
-	return m.Store.AwaitConsumer(ctx, name)
+	return m.Store.FindRoots(ctx, q)
 }

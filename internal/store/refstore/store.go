@@ -67,6 +67,13 @@ type Store interface {
 	// CheckLabels fails with ErrMislabelled unless Labelled goes by exactly the labels that a scan of a repository finds.
 	CheckLabels(ctx context.Context, repo cluster.RepoID, labeler Labeler) error
 
+	// FindRoots yields the answer of each shard as it comes. Unless it ends with an error, those name every line that has had a
+	// match ever since before the call. The error may be ErrBuilding or ErrCrowded.
+	FindRoots(ctx context.Context, q RootQuery) iter.Seq2[FoundRoots, error]
+
+	// RebuildTables has the member that answers for a slot derive its owners, census and commits afresh. It does not wait for that.
+	RebuildTables(ctx context.Context, slot cluster.Slot) error
+
 	// ScanShard visits every entry of a kind, in any repository, that a shard held at one moment, and
 	// returns the watermarks of the slots that it owned at that moment. It yields to other traffic.
 	// If any slots are given, it leaves out the entries and watermarks of all others.

@@ -62,10 +62,8 @@ func NewCluster(t testing.TB) *Cluster {
 	return c
 }
 
-// RunIndexer has this gateway's Store do the indexer's work from now on.
-func (c *Cluster) RunIndexer() {
-	c.Refs.Consume(refstore.Consumer{Name: objectdb.Indexer, Take: c.Store.IndexRoots})
-}
+// RunIndexer has this gateway's Store fill the table of commits from now on.
+func (c *Cluster) RunIndexer() { c.Refs.Roots = c.Store.RootReader() }
 
 // Gateway returns the cluster as seen from a gateway with nothing cached, which reaches the records
 // and the packs through the stores given. Tests wrap those to inject faults.

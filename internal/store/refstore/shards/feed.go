@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
@@ -31,24 +30,16 @@ func errBehind(consumer string) error {
 }
 
 func (c *Client) awaitEveryShard(consumer string) error {
-	results, err := c.askEach(context.Background(), func(ctx context.Context, s *shard) (*proto.Page, error) { return s.await(ctx, consumer) })
+	_, err := c.askEach(context.Background(), func(ctx context.Context, s *shard) (*proto.Page, error) { return s.await(ctx, consumer) })
 	if errors.Is(err, errBetweenOwners) {
 		return errBehind(consumer)
 	}
-	var owed []refstore.Topic
-	for _, result := range results {
-		owed = append(owed, result.page.Owed...)
-	}
-	if err != nil || owed == nil {
-		return err
-	}
-	slices.Sort(owed)
-	return &refstore.OwedError{Topics: slices.Compact(owed)}
+	return err
 }
 
 // await waits for a consumer to take what the shard has now, for as long as it is at work or its cursor advances.
 func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error) {
-	req := proto.FeedRequest{Consumer: consumer, TakesOwed: true}
+	req := proto.FeedRequest{Consumer: consumer}
 	var cursor []byte
 	for advanced := time.Now(); time.Since(advanced) < timeouts.Stretched(timeouts.ShardCall); {
 		page, err := s.Page(ctx, proto.MethodAwaitFeed, message.Encode(req.Fields))
@@ -62,10 +53,4 @@ func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error)
 		req.AsOf, cursor = page.Rev, page.Next
 	}
 	return nil, errBehind(consumer)
-}
-
-// Rescan implements refstore.Feed. A rescan that is due goes with a slot when it migrates.
-func (c *Client) Rescan(ctx context.Context, name string) error {
-	_, err := c.askAll(ctx, proto.MethodRescan, message.Encode((&proto.FeedRequest{Consumer: name}).Fields))
-	return err
 }

@@ -180,7 +180,8 @@ func (s *scan) checkDigest(ctx context.Context, digest uint64, labeler refstore.
 		return true
 	})
 	if err == nil && digest != 0 {
-		return fmt.Errorf("shard %d: %w; restart its leader, which builds the table again", s.shard.ID, refstore.ErrMislabelled)
+		err = s.shard.Call(ctx, proto.MethodRebuildTables, nil, proto.Ignored)
+		return errors.Join(fmt.Errorf("shard %d: %w, and is built again", s.shard.ID, refstore.ErrMislabelled), err)
 	}
 	return err
 }

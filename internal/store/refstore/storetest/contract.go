@@ -39,6 +39,7 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"NoGroupPushesOutASmallerOne", groupsShare},
 		{"ShardScansAccountForEverySlot", func(f Fixture) { shardScans(f, shards) }},
 		{"TheCensusFollowsEveryChange", func(f Fixture) { censusFollows(f, shards) }},
+		{"RootsFollowEveryChange", rootsFollow},
 		{"AWatchResumesFromAnyCursor", watchResumes},
 		{"WatermarksFenceOldEpochs", watermarksFence},
 	} {

@@ -11,8 +11,6 @@ type FeedRequest struct {
 	AsOf int64
 	// Forwarded says that a follower has passed the request on, so that no other does.
 	Forwarded bool
-	// TakesOwed says that the caller reads the answer's Owed.
-	TakesOwed bool
 }
 
 // Fields is the message's schema.
@@ -21,11 +19,7 @@ func (q *FeedRequest) Fields(c *message.Codec) {
 	message.Int(c, 2, &q.Rev)
 	message.Int(c, 3, &q.AsOf)
 	message.Bool(c, 4, &q.Forwarded)
-	message.Bool(c, 5, &q.TakesOwed)
 }
 
 // CursorKey holds how far a consumer has got.
 func CursorKey(consumer string) []byte { return []byte("c/cursor/" + consumer) }
-
-// RescanKey is written to ask for a rescan, which the consumer begins when it comes to that place in the log.
-func RescanKey(consumer string) []byte { return []byte("c/rescan/" + consumer) }

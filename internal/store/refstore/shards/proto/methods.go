@@ -45,6 +45,10 @@ var (
 	MethodLabelDigest = Method{Name: "refs.label_digest", Linearizable: true}
 	// MethodCensus reads one page of the census.
 	MethodCensus = Method{Name: "refs.census", Bulk: true, Linearizable: true, Poll: WatchPoll}
+	// MethodRoots looks in the table of commits.
+	MethodRoots = Method{Name: "refs.roots", Bulk: true, Linearizable: true, Poll: WatchPoll}
+	// MethodRebuildTables has the member that answers derive its tables afresh.
+	MethodRebuildTables = Method{Name: "refs.rebuild_tables"}
 	// MethodPing shows that a member still runs.
 	MethodPing = Method{Name: "refs.ping"}
 	// MethodScan reads one page of a listing.
@@ -53,8 +57,6 @@ var (
 	MethodWatch = Method{Name: "refs.watch", Bulk: true, Poll: WatchPoll}
 	// MethodAwaitFeed waits for a consumer of the shard's feed.
 	MethodAwaitFeed = Method{Name: "refs.await_feed", Bulk: true, Linearizable: true, Poll: WatchPoll}
-	// MethodRescan has a consumer offered all the shard's entries again.
-	MethodRescan = Method{Name: "refs.rescan"}
 	// MethodRaise lifts the watermarks of the shard's slots.
 	MethodRaise = Method{Name: "refs.raise"}
 	// MethodReport reads the slot table.

@@ -120,8 +120,9 @@ type Page struct {
 	Digest   uint64
 	// Census has rows for DecodeHolding.
 	Census [][]byte
-	// Owed has the topics on which a consumer has yet to get as far as Rev.
-	Owed []refstore.Topic
+	// Roots answers a RootRequest, and Crowded says that it leaves out some matches.
+	Roots   refstore.FoundRoots
+	Crowded bool
 }
 
 // Fields is the message's schema.
@@ -135,8 +136,9 @@ func (p *Page) Fields(c *message.Codec) {
 	message.Bool(c, 7, &p.Behind)
 	message.List(c, 8, &p.Labelled, labelledFields)
 	message.Int(c, 9, &p.Digest)
+	message.Nested(c, 10, &p.Roots, foundFields)
+	message.Bool(c, 11, &p.Crowded)
 	message.List(c, 15, &p.Census, func(row *[]byte, c *message.Codec) { message.Bytes(c, 1, row) })
-	message.List(c, 16, &p.Owed, func(topic *refstore.Topic, c *message.Codec) { message.Int(c, 1, topic) })
 }
 
 // entryOverheadBytes is room for all of an encoded entry but its name and its value.

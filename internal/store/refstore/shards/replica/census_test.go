@@ -51,7 +51,7 @@ func TestThePagesOfACensusAreBoundedAndEndBetweenPacks(t *testing.T) {
 	seen := 0
 	for req, more := (proto.CensusRequest{CensusQuery: wholeCensus}), true; more; more = req.Start != nil {
 		var page [][]byte
-		page, req.Start = censusPage(&rows, &req)
+		page, req.Start = censusPage(rows.From, &req)
 		if seen += len(page); len(page)%owners != 0 || (len(page)-owners)*1000 > censusPageBytes {
 			t.Fatalf("a page has %d rows", len(page))
 		}

@@ -6,181 +6,283 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/shards/tables"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/limit"
-	"coppice.dev/coppice/internal/support/rowset"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
-// A derivedTable takes in derivedKeys under one snapshot, and reads no further in the log while maxOutdatedBytes wait for that (I7).
-var derivedKeys, maxOutdatedBytes = limit.Of(1024, 7), limit.Of(32<<20, 32<<10)
+// Every member keeps its tables (see package tables) from its own copy of the log, so a swap writes nothing more. A query first
+// brings them up to its own snapshot, and so gets what a scan of that snapshot would (I4).
+//
+// The tables have every key that etcd has, even those of a slot that is arriving or has left. A query goes by the slot table,
+// so a migration needs no code here.
+//
+//	What a member finds                          What it does
+//	------------------------------------------   ------------------------------------------------------
+//	A cursor in the log                          Replays the rest of the log.
+//	A cursor that compaction has passed          Scans the keys, and takes in those of other revisions.
+//	No tables, damage, or another history's      Begins with empty tables, and scans.
+
+const (
+	tablesDir = "tables"
+	// tablesInterval is how often a member that no one asks brings its tables up to date, so that it is ready to lead.
+	tablesInterval = time.Second
+	// saveInterval bounds what a crash has a member replay. It is well within the history that a shard keeps.
+	saveInterval = proto.History / 6
+	// savePatience is how long a member that stops waits for its disk.
+	savePatience = time.Second
+	openPause    = 20 * time.Millisecond
+)
+
+// A step takes in derivedKeys of a scan, or about derivedBytes (I7).
+var derivedKeys, derivedBytes = limit.Of(1024, 7), limit.Of(4<<20, 32<<10)
 
 var errDeriving = fmt.Errorf("%w: it is still reading its records", proto.ErrNotNow)
 
-// derivedTable is a secondary index that is only in memory. A member builds it by a scan, and keeps it from the shard's log,
-// so a swap writes nothing more.
-//
-// Its invariant is that rows is exactly what the keys before unscanned gave at rev, but for those that are outdated. So the
-// scan goes on at whatever revision the table has reached, and holds back no compaction. A query first brings the table up to
-// its own snapshot, and so gets what a scan of that snapshot would (I4).
-//
-// The table has every key that etcd has, even those of a slot that is arriving or has left. A query leaves those out by the
-// slot table, so a migration needs no code here. Nor does a recovery, which starts a new replica.
-type derivedTable struct {
-	span   proto.Span
-	rowsOf func(refstore.Entry) [][]byte
-
-	mu   sync.Mutex
-	rows rowset.Set
-	// rev is zero if the scan is yet to begin.
-	rev       int64
-	unscanned []byte
-	// outdated has the keys whose rows are those of an earlier revision.
-	outdated      map[refstore.Key]outdatedKey
-	outdatedBytes int
+// derived is a replica's tables.
+type derived struct {
+	dir    string
+	schema tables.Schema
+	// open is held to use db, which is nil while the tables are closed. stepping is held to move their cursor.
+	open     sync.RWMutex
+	db       *tables.DB
+	stepping sync.Mutex
+	// built is set while no scan is under way, and every line that the last one found has been read.
+	built atomic.Bool
+	// wake asks for the queue of lines to be read now.
+	wake chan struct{}
 }
 
-// outdatedKey is the revision of a key's rows, and the state that they should be of.
-type outdatedKey struct {
-	rev int64
-	now refstore.Entry
+func newDerived(memberDir string, schema tables.Schema) *derived {
+	return &derived{dir: filepath.Join(memberDir, tablesDir), schema: schema, wake: make(chan struct{}, 1)}
 }
 
-func (k outdatedKey) bytes() int { return len(k.now.Key.Name) + len(k.now.Value) }
-
-func (t *derivedTable) drop() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.rows, t.rev, t.outdated = rowset.Set{}, 0, nil
+func (d *derived) set(db *tables.DB) {
+	d.open.Lock()
+	defer d.open.Unlock()
+	d.db = db
+	d.built.Store(false)
 }
 
-// withDerived calls see with the latest snapshot, while a table is complete and agrees with that snapshot.
-func (r *replica) withDerived(ctx context.Context, t *derivedTable, see func(snapshot) error) error {
+// keepTables runs until ctx ends. It begins again with empty tables whenever it cannot use those that it has.
+func (r *replica) keepTables(ctx context.Context) {
+	ctx = background.Duty(ctx)
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		if r.withFreshSnapshot(ctx, brief, func(snapshot) error { return nil }) != nil { // Only then can it judge their cursor.
+			pause = min(2*pause+openPause, tablesInterval/4)
+			continue
+		}
+		err := r.runTables(ctx)
+		if err != nil {
+			r.log.Warn("this member's tables are built again", "reason", err)
+			err = os.RemoveAll(r.derived.dir)
+		}
+		background.NoteOf(ctx, "tables", fmt.Sprint("shard ", r.id), err)
+		pause = tablesInterval
+	}
+}
+
+// runTables returns nil when ctx ends, or else why the tables must go.
+func (r *replica) runTables(ctx context.Context) error {
+	db, err := tables.Open(r.derived.dir, r.derived.schema)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	if !r.etcd.Holds(db.Cursor.Entry) {
+		return errors.New("they are of another history")
+	}
+	r.derived.set(db)
+	defer r.derived.set(nil)
+	lines := r.newLineReader(ctx, db)
+	defer lines.stop()
+	for saved := time.Now(); !db.IsDamaged(); {
+		if err := lines.startQueued(); err != nil {
+			r.log.Debug("the tables are behind", "err", r.explain(err))
+		}
+		if time.Since(saved) > saveInterval {
+			saved = time.Now()
+			db.Save()
+		}
+		select {
+		case <-r.derived.wake:
+		case <-time.After(tablesInterval):
+		case <-ctx.Done():
+			select {
+			case <-db.Save():
+			case <-time.After(savePatience):
+			}
+			return nil
+		}
+	}
+	return tables.ErrDamaged
+}
+
+// withTables calls see with the latest snapshot, and with complete tables that agree with it.
+func (r *replica) withTables(ctx context.Context, see func(snapshot, *tables.View) error) error {
 	for ctx.Err() == nil {
-		if seen, err := r.stepDerived(t, see); seen || err != nil {
+		seen, err := r.stepTables(see)
+		switch {
+		case errors.Is(err, tables.ErrDamaged):
+			return fmt.Errorf("%w: %w", proto.ErrNotNow, err)
+		case errors.Is(err, errDeriving):
+			wait.For(ctx, openPause)
+		case seen || err != nil:
 			return err
 		}
 	}
 	return errDeriving
 }
 
-// stepDerived follows the log, and takes in some more keys. If none are left, it calls see.
-func (r *replica) stepDerived(t *derivedTable, see func(snapshot) error) (seen bool, _ error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+// stepTables follows the log, or else takes in some more keys. If nothing is left to do, it calls see.
+func (r *replica) stepTables(see func(snapshot, *tables.View) error) (seen bool, _ error) {
+	d := r.derived
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if d.db == nil {
+		return false, errDeriving
+	}
+	d.stepping.Lock()
+	endStep := sync.OnceFunc(d.stepping.Unlock)
+	defer endStep()
 	err := r.withSnapshot(lengthy, 0, func(v snapshot) error {
-		if t.rev == 0 || v.rev < t.rev {
-			t.rows, t.rev, t.unscanned = rowset.Set{}, v.rev, t.span.Start
-			t.outdated, t.outdatedBytes = map[refstore.Key]outdatedKey{}, 0
-		}
-		backlog := len(t.outdated)
-		err := r.followLog(t, v)
-		if err == nil && len(t.outdated) > 0 {
-			err = t.update(v, backlog)
-		}
-		if errors.Is(err, etcdgroup.ErrCompacted) {
-			t.rev = 0
-			return nil
-		}
-		behind := t.rev < v.rev || len(t.outdated) > 0
-		if behind || err != nil {
+		if err := r.replay(d.db, v); err != nil || d.db.Cursor.Rev != v.rev {
 			return err
 		}
-		if err := t.scan(v); err != nil || !bytes.Equal(t.unscanned, t.span.End) {
-			return err
+		if len(d.db.Cursor.Unscanned) > 0 {
+			d.built.Store(false)
+			return scanSome(d.db, v)
 		}
+		view := d.db.View()
+		endStep()
 		seen = true
-		return see(v)
+		err := see(v, view)
+		return cmp.Or(view.Close(), err)
 	})
 	return seen, err
 }
 
-// followLog finds out which keys are outdated at a snapshot.
-func (r *replica) followLog(t *derivedTable, v snapshot) error {
-	scanned := proto.Span{Start: t.span.Start, End: t.unscanned}
-	for t.rev < v.rev && t.outdatedBytes < maxOutdatedBytes {
-		until, err := r.readLog(v, t.rev, func(c change) error {
-			if !scanned.Contains(c.key) {
+// replay takes the tables some way along the log, toward a snapshot. If the log is gone, it has them begin a scan there.
+func (r *replica) replay(db *tables.DB, v snapshot) (err error) {
+	next := db.Cursor
+	if next.Rev == v.rev {
+		return nil
+	}
+	next.Entry = r.etcd.Sighting()
+	changed, size := map[refstore.Key]tables.State{}, 0
+	switch {
+	case next.Rev > v.rev:
+		db.Distrust()
+		return tables.ErrDamaged
+	case next.Rev > 0:
+		next.Rev, err = r.readLog(v, next.Rev, func(c change) error {
+			if size >= derivedBytes && c.number == 0 {
+				return errEnough
+			} else if !proto.AllEntries.Contains(c.key) {
 				return nil
 			}
 			e, err := c.entry(0)
-			if err == nil {
-				earlier := t.outdated[e.Key]
-				later := outdatedKey{cmp.Or(earlier.rev, t.rev), e}
-				t.outdated[e.Key] = later
-				t.outdatedBytes += later.bytes() - earlier.bytes()
+			state := tables.State{Entry: e}
+			if !c.deleted {
+				state.Rev = c.rev
 			}
+			changed[e.Key], size = state, size+len(c.key)+len(c.value)
 			return err
 		})
+	}
+	if db.Cursor.Rev == 0 || errors.Is(err, etcdgroup.ErrCompacted) {
+		next.Rev, next.Unscanned = v.rev, proto.AllEntries.Start
+		return db.Update(nil, next)
+	} else if err != nil {
+		return err
+	}
+	tableEntries.Add(float64(len(changed)))
+	return db.Update(slices.Collect(maps.Values(changed)), next)
+}
+
+// scanSome compares the next keys of a snapshot with those that the tables have, and takes in the differences. It reads no other
+// value. In one history, a key and a revision name the same value for ever.
+func scanSome(db *tables.DB, v snapshot) error {
+	if db.IsFull() {
+		return errDeriving
+	}
+	span, count := proto.Span{Start: db.Cursor.Unscanned, End: proto.AllEntries.End}, 0
+	differing := map[string]int64{}
+	for found, err := range v.walk(span, false) {
+		if err != nil {
+			return err
+		} else if len(differing) == derivedKeys {
+			span.End = bytes.Clone(found.Key)
+			break
+		}
+		differing[string(found.Key)] = found.ModRevision
+	}
+	view := db.View()
+	for key, rev := range view.Sources(span) {
+		if count++; count > derivedKeys {
+			span.End = bytes.Clone(key)
+			break
+		} else if differing[string(key)] == rev {
+			delete(differing, string(key))
+		} else {
+			differing[string(key)] = rev
+		}
+	}
+	if err := view.Close(); err != nil {
+		return err
+	}
+	var states []tables.State
+	size := 0
+	for _, raw := range slices.Sorted(maps.Keys(differing)) {
+		if size >= derivedBytes && span.Contains([]byte(raw)) {
+			span.End = []byte(raw)
+		}
+		if !span.Contains([]byte(raw)) {
+			break
+		}
+		key, _ := proto.DecodeKey([]byte(raw))
+		e, rev, err := v.entry(key)
 		if err != nil {
 			return err
 		}
-		t.rev = until
+		states, size = append(states, tables.State{Entry: e, Rev: rev}), size+len(e.Value)
+	}
+	next := db.Cursor
+	next.Unscanned, next.Scanned = span.End, next.Step+1
+	if bytes.Equal(span.End, proto.AllEntries.End) {
+		next.Unscanned = nil
+	}
+	tableEntries.Add(float64(len(states)))
+	return db.Update(states, next)
+}
+
+func (r *replica) serveRebuildTables(context.Context, []byte, *proto.Response) error {
+	r.derived.open.RLock()
+	defer r.derived.open.RUnlock()
+	if r.derived.db != nil {
+		r.derived.db.Distrust()
 	}
 	return nil
 }
 
-// update renews the rows of some outdated keys. It shrinks the backlog that the last step left, however fast keys are swapped.
-func (t *derivedTable) update(v snapshot, backlog int) error {
-	leave := cmp.Or(backlog, len(t.outdated)) - derivedKeys
-	for key, outdated := range t.outdated {
-		if len(t.outdated) <= leave {
-			return nil
+// Building counts this node's members whose tables are not complete.
+func (s *Server) Building() (members int) {
+	for _, hosted := range s.replicas.Range {
+		if !hosted.(*replica).derived.built.Load() {
+			members++
 		}
-		before, err := v.at(outdated.rev).state(key)
-		if err != nil {
-			return err
-		}
-		t.replace(before, outdated.now)
-		delete(t.outdated, key)
-		t.outdatedBytes -= outdated.bytes()
 	}
-	t.outdated = map[refstore.Key]outdatedKey{} // One that was once large would be slow to range over.
-	return nil
-}
-
-// scan takes in the next keys of the snapshot that the table has reached.
-func (t *derivedTable) scan(v snapshot) error {
-	if bytes.Equal(t.unscanned, t.span.End) {
-		return nil
-	}
-	left := derivedKeys
-	for found, err := range v.walk(proto.Span{Start: t.unscanned, End: t.span.End}, true) {
-		if err != nil || left == 0 {
-			return err
-		}
-		e, err := change{rev: found.ModRevision, key: found.Key, value: found.Value}.entry(0)
-		if err != nil {
-			return err
-		}
-		t.replace(refstore.Entry{}, e)
-		t.unscanned = append(bytes.Clone(found.Key), 0)
-		left--
-	}
-	t.unscanned = t.span.End
-	return nil
-}
-
-// replace turns the rows of one state of a key into those of another. Most swaps leave the first rows as they were.
-func (t *derivedTable) replace(before, after refstore.Entry) {
-	var old, fresh [][]byte
-	if before.Version != refstore.Absent {
-		old = t.rowsOf(before)
-	}
-	if after.Version != refstore.Absent {
-		fresh = t.rowsOf(after)
-	}
-	if len(old) <= len(fresh) && slices.EqualFunc(old, fresh[:len(old)], bytes.Equal) {
-		old, fresh = nil, fresh[len(old):]
-	}
-	for _, row := range old {
-		t.rows.Remove(row)
-	}
-	for _, row := range fresh {
-		t.rows.Add(row)
-	}
+	return members
 }

@@ -12,5 +12,5 @@
 // A shard's leader also does the shard's background tasks (tasks.go). It migrates slots in and out (migration.go),
 // and after an operator has recovered the shard from a minority, it agrees with the other shards who owns each slot
 // (reassign.go). It feeds the shard's changes to their consumers (feed.go). Every member looks after its own etcd
-// database (upkeep.go), and keeps a table that finds refs by their labels (labels.go).
+// database (upkeep.go), and keeps the tables of owners, packs and commits up to date (derived.go).
 package replica

@@ -23,13 +23,6 @@ import (
 const (
 	// feedInterval is how often a consumer is fed unasked, and its cursor saved.
 	feedInterval = time.Second
-	// A consumer that scatters takes scatterRests for every nodesPerScatter nodes. Between batches each is a feedInterval,
-	// so that its calls do not grow with the cluster. In a rescan each is as long as a page took: every shard rescans at once,
-	// and flat out they would take all the cores of the cluster (journal/full-size.md).
-	nodesPerScatter, scatterRests = 48, 3
-	maxFeedInterval               = 15 * time.Second
-	// Such a rescan takes a page in scatterPageParts, with the whole page's rest after each. A whole page at once holds up pushes.
-	scatterPageParts = 4
 	// A cursor that has passed nothing of interest is saved only once it has gone idleRevisions further.
 	idleRevisions = LogWindow
 	// History is kept for a consumer until the shard has one part in historyShare of the size at which it is full.
@@ -40,15 +33,14 @@ const (
 type cursor struct {
 	// rev is the last revision that it has passed.
 	rev int64
-	// whole are the slots of which it has missed no change here, or has had a rescan since. That stays on record for a
+	// whole are the slots of which it has missed no change here, or has been told so. That stays on record for a
 	// slot that has left, whose next owner will ask.
 	whole cluster.SlotSet
-	// rescan is the key with which a rescan of the other slots goes on, or empty.
-	rescan string
+	// untold is set until the consumer has been told that it has missed changes of the other slots.
+	untold bool
 }
 
-// missAll makes the cursor begin a rescan of every slot.
-func (c *cursor) missAll() { c.whole, c.rescan = cluster.SlotSet{}, string(proto.AllEntries.Start) }
+func (c *cursor) missAll() { c.whole, c.untold = cluster.SlotSet{}, true }
 
 // cursor returns a consumer's saved cursor, and the revision that saved it.
 func (v snapshot) cursor(consumer string) (c cursor, written int64, _ error) {
@@ -57,7 +49,7 @@ func (v snapshot) cursor(consumer string) (c cursor, written int64, _ error) {
 		return cursor{rev: 1, whole: cluster.AllSlots()}, 0, err
 	}
 	in := wire.NewReader(stored)
-	c.rev, c.rescan = in.Int(), in.Text()
+	c.rev, c.untold = in.Int(), in.Text() != ""
 	var whole cluster.SlotBits
 	in.Fixed(whole[:])
 	c.whole = whole.Set()
@@ -67,7 +59,11 @@ func (v snapshot) cursor(consumer string) (c cursor, written int64, _ error) {
 func (c cursor) put(consumer string) *pb.RequestOp {
 	var w wire.Writer
 	w.Int(c.rev)
-	w.Text(c.rescan)
+	untold := ""
+	if c.untold {
+		untold = "k" // Any text will do.
+	}
+	w.Text(untold)
 	whole := c.whole.Bits()
 	w.Fixed(whole[:])
 	return put(proto.CursorKey(consumer), proto.AddChecksum(proto.CursorKey(consumer), w))
@@ -85,18 +81,7 @@ type feed struct {
 // progress is a cursor that may not have been saved yet. outdated is closed when there is another.
 type progress struct {
 	cursor
-	// taken is how far the consumer has got but for the work in backlog.
-	taken    cursor
-	backlog  *refstore.Backlog
 	outdated chan struct{}
-}
-
-// stuckAt returns the topics whose failing work is all that keeps the consumer from a revision, if that is so.
-func (p *progress) stuckAt(rev int64) []refstore.Topic {
-	if p.backlog == nil || p.taken.rev < rev || p.taken.rescan != "" {
-		return nil
-	}
-	return p.backlog.Stuck()
 }
 
 func newFeeds(consumers []refstore.Consumer) map[string]*feed {
@@ -121,24 +106,6 @@ type feeder struct {
 	savedRev, written int64
 	// unsaved says that the consumer has taken something since, and refused that it did not take the last batch.
 	unsaved, refused bool
-	// rested is when a rescan may go on.
-	rested time.Time
-}
-
-// rests is how many the consumer takes in a cluster of the present size.
-func (f *feeder) rests() int {
-	if !f.feed.Scatters {
-		return 0
-	}
-	return len(f.pool.Catalog.State().Nodes) / nodesPerScatter * scatterRests
-}
-
-// pageEntries is how many a rescan offers at a time.
-func (f *feeder) pageEntries() int {
-	if f.rests() > 0 {
-		return proto.PageEntries / scatterPageParts
-	}
-	return proto.PageEntries
 }
 
 // runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.
@@ -156,7 +123,6 @@ func (r *replica) runFeed(termCtx context.Context, feed *feed) {
 		case <-feed.wake:
 			err = f.pass(termCtx)
 		case <-ticks.C:
-			ticks.Reset(min(feedInterval*time.Duration(1+f.rests()), maxFeedInterval))
 			err = errors.Join(f.pass(termCtx), f.save())
 		case <-f.backlog.Changed:
 			f.settle()
@@ -209,7 +175,7 @@ func (f *feeder) settle() {
 // publish moves the cursor, and tells those who wait for it.
 func (f *feeder) publish(to cursor) {
 	f.settled = to
-	close(f.feed.progress.Swap(&progress{to, f.at, f.backlog, make(chan struct{})}).outdated)
+	close(f.feed.progress.Swap(&progress{to, make(chan struct{})}).outdated)
 }
 
 func (f *feeder) load(v snapshot) error {
@@ -237,17 +203,17 @@ func (f *feeder) save() error {
 }
 
 // spareCursors lowers the revision of a compaction to any saved cursor just before it, whose consumer may only have been idle.
-// While the shard has room to spare, it lowers it to that of any consumer that needs history, however far behind.
+// While the shard has room to spare, it lowers it to that of any consumer, however far behind.
 func (r *replica) spareCursors(rev int64) (spared int64, _ error) {
 	spared = rev
 	used, _ := r.etcd.Size()
 	err := r.withSnapshot(brief, 0, func(v snapshot) error {
-		for name, feed := range r.feeds {
+		for name := range r.feeds {
 			saved, _, err := v.cursor(name)
 			if err != nil {
 				return err
 			}
-			isAwaited := feed.NeedsHistory && used < r.fullBytes.Load()/historyShare
+			isAwaited := used < r.fullBytes.Load()/historyShare
 			if isAwaited || saved.rev >= rev-2*idleRevisions {
 				spared = min(spared, saved.rev)
 			}
@@ -268,7 +234,7 @@ func (r *replica) feedOf(in []byte) (*feed, proto.FeedRequest, error) {
 
 // serveAwaitFeed waits a while for a consumer, and answers with the slots that it has whole. If it has not got so far,
 // the page is Behind: Rev is then what was waited for, and Next stands for the cursor,
-// unless the consumer is at work. A batch may take long, as one line may have a million commits.
+// unless the consumer is at work.
 func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Response) error {
 	feed, req, err := r.feedOf(in)
 	if err != nil {
@@ -297,17 +263,15 @@ func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Resp
 	var reply proto.Page
 	for reply.Rev == 0 {
 		p := feed.progress.Load()
-		switch stuck := p.stuckAt(now.Rev); {
+		switch {
 		case req.Rev != 0 && p.rev >= min(req.Rev, now.Rev): // A recovery may have taken back the revision.
 			reply = proto.Page{Rev: p.rev, Slots: p.whole}
-		case req.Rev == 0 && p.rev >= now.Rev && p.rescan == "":
+		case req.Rev == 0 && p.rev >= now.Rev && !p.untold:
 			reply = proto.Page{Rev: p.rev, Slots: now.Slots.And(p.whole)}
-		case req.TakesOwed && stuck != nil:
-			reply = proto.Page{Rev: p.taken.rev, Slots: now.Slots.And(p.taken.whole), Owed: stuck}
 		case ctx.Err() != nil && feed.working.Load():
 			reply = proto.Page{Rev: now.Rev, Behind: true}
 		case ctx.Err() != nil:
-			reply = proto.Page{Rev: now.Rev, Behind: true, Next: fmt.Append(nil, p.rev, p.rescan)}
+			reply = proto.Page{Rev: now.Rev, Behind: true, Next: fmt.Append(nil, p.rev)}
 		default:
 			select {
 			case <-p.outdated:
@@ -341,31 +305,4 @@ func (r *replica) awaitAtLeader(ctx context.Context, req proto.FeedRequest, out 
 	}
 	out.SetBody(reply.Fields)
 	return nil
-}
-
-// serveRescan answers with the slots that the rescan will cover.
-func (r *replica) serveRescan(_ context.Context, in []byte, out *proto.Response) error {
-	feed, _, err := r.feedOf(in)
-	if err != nil {
-		return err
-	}
-	rev, err := r.write(nil, put(proto.RescanKey(feed.Name), nil))
-	if err != nil {
-		return fmt.Errorf("%w: %w", proto.ErrNotNow, err) // To ask twice does no harm.
-	}
-	feed.wakeUp()
-	return r.withSnapshot(brief, rev, func(v snapshot) error {
-		out.SetBody((&proto.Page{Rev: rev, Slots: v.table.Owned}).Fields)
-		return nil
-	})
-}
-
-// Rescans counts the shards that this node leads, and in which a consumer is being offered every entry again.
-func (s *Server) Rescans(consumer string) (shards int) {
-	for _, hosted := range s.replicas.Range {
-		if r := hosted.(*replica); r.leads() && r.feeds[consumer].progress.Load().rescan != "" {
-			shards++
-		}
-	}
-	return shards
 }

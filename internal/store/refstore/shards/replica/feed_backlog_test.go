@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
@@ -59,12 +57,10 @@ func TestWorkThatIsOwedHoldsUpNoOtherAndOutlastsItsLeader(t *testing.T) {
 	}
 }
 
-func TestHistoryIsKeptForAConsumerThatNeedsItWhileThereIsRoom(t *testing.T) {
+func TestHistoryIsKeptForAConsumerWhileThereIsRoom(t *testing.T) {
 	t.Parallel()
 	w := new(storetest.Follower)
-	consumer := w.Consumer()
-	consumer.NeedsHistory = true
-	r := newRig(t, 1, 1, 1, consumer)
+	r := newRig(t, 1, 1, 1, w.Consumer())
 	f := followed{r, r.NewFixture(), w}
 	f.awaitSaved(1, f.Set(f.Key("k"), "1"))
 	w.Stalled.Store(true)
@@ -78,31 +74,4 @@ func TestHistoryIsKeptForAConsumerThatNeedsItWhileThereIsRoom(t *testing.T) {
 	if kept, err := f.leader(1).spareCursors(later); kept != later {
 		t.Errorf("a full shard keeps history from %d (%v)", kept, err)
 	}
-}
-
-func TestAWaiterIsToldWhichTopicsAreStuck(t *testing.T) {
-	t.Parallel()
-	var mended atomic.Bool
-	f := newRig(t, 1, 1, 1, refstore.Consumer{Name: "topical", Take: func(ctx context.Context, b refstore.Batch) (err error) {
-		for _, topic := range []refstore.Topic{7, 0} {
-			err = errors.Join(err, b.Backlog.Add(ctx, topic, 0, func(context.Context) error {
-				if mended.Load() {
-					return nil
-				}
-				return refstore.ErrUnavailable
-			}))
-		}
-		return err
-	}}).NewFixture()
-	f.Set(f.Key("k"), "1")
-	grouptest.Await(t, "word of the topics", func() bool {
-		err := f.Store.AwaitConsumer(t.Context(), "topical")
-		owed, told := errors.AsType[*refstore.OwedError](err)
-		if !errors.Is(err, refstore.ErrUnavailable) || told && !slices.Equal(owed.Topics, []refstore.Topic{0, 7}) {
-			t.Fatalf("the wait ended with %#v", err)
-		}
-		return told
-	})
-	mended.Store(true)
-	grouptest.Await(t, "the work to be done", func() bool { return f.Store.AwaitConsumer(t.Context(), "topical") == nil })
 }

@@ -5,8 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"time"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -14,10 +13,9 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// pass offers the consumer the log as far as it now goes, and then one page of any rescan.
+// pass offers the consumer the log as far as it now goes, and then word of any changes that it has missed.
 func (f *feeder) pass(ctx context.Context) error {
 	var end int64
 	err := f.withSnapshot(brief, 0, func(v snapshot) error {
@@ -33,28 +31,21 @@ func (f *feeder) pass(ctx context.Context) error {
 		}
 		err = f.offerLog(ctx)
 	}
-	isDue := f.at.rescan != "" && !time.Now().Before(f.rested)
-	if isDue && err == nil {
-		began := time.Now()
-		err = f.offerRescan(ctx)
-		rest := time.Since(began) * time.Duration(f.rests()*scatterPageParts)
-		f.rested = time.Now().Add(min(rest, timeouts.ShardCall/2)) // Its waiters give up after a ShardCall.
-	}
 	if errors.Is(err, etcdgroup.ErrCompacted) {
 		next := cursor{rev: end}
 		next.missAll()
 		f.advance(next, false)
 		err = nil
 	}
-	if err == nil && f.at.rescan != "" {
-		time.AfterFunc(time.Until(f.rested), f.feed.wakeUp)
+	if err == nil && f.at.untold {
+		err = f.offerMissed(ctx)
 	}
 	return err
 }
 
 // offer advances the cursor if the consumer takes a batch.
 func (f *feeder) offer(ctx context.Context, b refstore.Batch, next cursor) error {
-	hasNews := len(b.Changes)+len(b.Missed)+len(b.Rescanned) > 0
+	hasNews := len(b.Changes)+len(b.Missed) > 0
 	if hasNews {
 		b.Backlog = f.backlog
 		f.feed.working.Store(!f.refused)
@@ -73,15 +64,13 @@ func (f *feeder) offer(ctx context.Context, b refstore.Batch, next cursor) error
 func (f *feeder) offerLog(ctx context.Context) error {
 	var batch refstore.Batch
 	var h *handover
-	next, size, rescanKey := f.at, 0, proto.RescanKey(f.feed.Name)
+	next, size := f.at, 0
 	err := f.withSnapshot(lengthy, 0, func(v snapshot) (err error) {
 		batch.Policy = v.table.Highest.Policy
 		next.rev, err = f.readLog(v, f.at.rev, func(c change) (err error) {
 			switch full := size >= proto.PageBytes || h != nil; {
 			case full && c.number == 0:
 				return errEnough
-			case bytes.Equal(c.key, rescanKey):
-				next.missAll()
 			case bytes.Equal(c.key, proto.TableKey):
 				// What came before does not wait with it, or two shards that had traded slots could wait for each other.
 				if h, err = f.handoverAt(v.at(c.rev)); h != nil && c.rev > f.at.rev+1 {
@@ -148,7 +137,7 @@ func (f *feeder) takeOver(ctx context.Context, h *handover, c *cursor) error {
 			c.whole.Add(slot)
 		case came:
 			c.whole.Remove(slot)
-			c.rescan = string(proto.AllEntries.Start)
+			c.untold = true
 		}
 	}
 	return nil
@@ -174,41 +163,19 @@ func (f *feeder) awaitSource(ctx context.Context, m *migration) (whole cluster.S
 	return p.Slots, nil
 }
 
-// offerRescan offers one page of the slots that are not whole, as they were at the cursor.
-func (f *feeder) offerRescan(ctx context.Context) error {
-	done, err := f.takeScanPermit(ctx)
-	if err != nil {
-		return err
-	}
-	page, policy := new(proto.Page), int64(0)
-	err = f.withSnapshot(lengthy, f.at.rev, func(v snapshot) (err error) {
-		policy = v.table.Highest.Policy
-		if missed := v.table.Owned.Without(f.at.whole); missed.Len() > 0 {
-			rest := proto.Span{Start: []byte(f.at.rescan), End: proto.AllEntries.End}
-			page, err = v.scan(&proto.ScanRequest{Span: rest, Slots: missed, Limit: f.pageEntries()})
-		}
-		return err
+// offerMissed names the slots that the shard has at the cursor, and that are not whole.
+func (f *feeder) offerMissed(ctx context.Context) error {
+	var batch refstore.Batch
+	next := f.at
+	next.untold = false
+	err := f.withSnapshot(brief, f.at.rev, func(v snapshot) error {
+		missed := v.table.Owned.Without(f.at.whole)
+		batch.Missed, batch.Policy = slices.Collect(missed.All), v.table.Highest.Policy
+		next.whole.AddAll(&missed)
+		return nil
 	})
-	done()
 	if err != nil {
 		return err
 	}
-	batch, next := refstore.Batch{Rescanned: page.Entries, Policy: policy}, f.at
-	for slot := range cluster.Slot(cluster.Slots) {
-		if f.at.rescan == string(proto.AllEntries.Start) && page.Slots.Has(slot) {
-			batch.Missed = append(batch.Missed, slot)
-		}
-	}
-	if next.rescan = string(page.Next); !page.More() {
-		next.whole.AddAll(&page.Slots)
-	}
-	if err := f.offer(ctx, batch, next); err != nil {
-		return err
-	}
-	if !page.More() {
-		slog.Info("a rescan has ended", "shard", f.id, "for", f.feed.Name)
-	} else if len(batch.Missed) > 0 {
-		slog.Info("a rescan has begun", "shard", f.id, "for", f.feed.Name)
-	}
-	return nil
+	return f.offer(ctx, batch, next)
 }

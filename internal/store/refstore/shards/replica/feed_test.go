@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
-	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -100,7 +98,7 @@ func TestAFeedKeepsEachKeysOrderWhileSlotsMove(t *testing.T) {
 	}
 }
 
-func TestAConsumerThatFallsBehindTheHistoryIsToldAndRescanned(t *testing.T) {
+func TestAConsumerThatFallsBehindTheHistoryIsTold(t *testing.T) {
 	for name, meanwhile := range map[string]func(followed){
 		"in place":              func(followed) {},
 		"after its slots moved": func(f followed) { f.Balance(2) },
@@ -111,7 +109,7 @@ func TestAConsumerThatFallsBehindTheHistoryIsToldAndRescanned(t *testing.T) {
 			f.await()
 			f.follower.Stalled.Store(true)
 			f.Set(f.Key("gone"), "")
-			f.Fill("b", proto.PageEntries+10)
+			f.Fill("b", 10)
 			meanwhile(f)
 			f.compact(1)
 			f.follower.Stalled.Store(false)
@@ -178,75 +176,6 @@ func TestTheWaitForAConsumerLastsWhileItAdvancesAndIgnoresLaterSwaps(t *testing.
 	}
 	if err := f.Store.AwaitConsumer(t.Context(), "slow"); err != nil {
 		t.Errorf("after %d batches: %v", batches.Load(), err)
-	}
-}
-
-func TestTheWaitForAConsumerOutlastsASlowPageOfARescan(t *testing.T) {
-	t.Parallel()
-	const entries = 100
-	f := newRig(t, 1, 1, 1, refstore.Consumer{Name: "slow", Take: func(ctx context.Context, b refstore.Batch) error {
-		wait.For(ctx, time.Duration(len(b.Rescanned))*2*timeouts.ShardCall/entries)
-		return nil
-	}}).NewFixture()
-	f.Fill("b", entries)
-	if err := cmp.Or(f.Store.Rescan(t.Context(), "slow"), f.Store.AwaitConsumer(t.Context(), "slow")); err != nil {
-		t.Error(err)
-	}
-}
-
-func (r *rig) addManyNodes() {
-	large := *r.State()
-	large.Nodes = maps.Clone(large.Nodes)
-	for id := range cluster.NodeID(nodesPerScatter) {
-		large.Nodes[1000+id] = cluster.Node{ID: 1000 + id}
-	}
-	r.Current.Store(&large)
-}
-
-func TestAConsumerThatScattersIsFedLessOftenOnceTheClusterHasGrown(t *testing.T) {
-	t.Parallel()
-	offered := make(chan time.Time, 100)
-	r := newRig(t, 1, 1, 1, refstore.Consumer{Name: "wide", Scatters: true, Take: func(_ context.Context, b refstore.Batch) error {
-		if len(b.Changes) > 0 {
-			offered <- time.Now()
-		}
-		return nil
-	}})
-	f := r.NewFixture()
-	change := func(value string) time.Time {
-		f.Set(f.Key("b"), value)
-		return <-offered
-	}
-	change("small")
-	r.addManyNodes()
-	grown := change("grown")
-	if gap := change("later").Sub(grown); gap < scatterRests*feedInterval {
-		t.Errorf("batches were offered %v apart", gap)
-	}
-}
-
-func TestARescanInALargeClusterRestsBetweenPagesThoughSomeoneWaits(t *testing.T) {
-	t.Parallel()
-	const page = 100 * time.Millisecond
-	offered := make(chan time.Time, 100)
-	r := newRig(t, 1, 1, 1, refstore.Consumer{Name: "wide", Scatters: true, Take: func(ctx context.Context, b refstore.Batch) error {
-		if len(b.Rescanned) > 0 {
-			offered <- time.Now()
-			wait.For(ctx, page)
-		}
-		return nil
-	}})
-	f := r.NewFixture()
-	f.Fill("b", proto.PageEntries/scatterPageParts+1)
-	r.addManyNodes()
-	if err := cmp.Or(f.Store.Rescan(t.Context(), "wide"), f.Store.AwaitConsumer(t.Context(), "wide")); err != nil {
-		t.Fatal(err)
-	}
-	if len(offered) < 2 {
-		t.Fatalf("more than one part in %d of a page was offered at once", scatterPageParts)
-	}
-	if first, second := <-offered, <-offered; second.Sub(first) < (1+scatterRests*scatterPageParts)*page {
-		t.Errorf("pages that take %v were offered %v apart", page, second.Sub(first))
 	}
 }
 

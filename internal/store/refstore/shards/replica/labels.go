@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"iter"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,46 +11,15 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
-	"coppice.dev/coppice/internal/support/rowset"
-	"coppice.dev/coppice/internal/support/wait"
+	"coppice.dev/coppice/internal/store/refstore/shards/tables"
 )
 
-// labelInterval is how often a member that no one asks brings its table up to date, so that it is ready to lead.
-const labelInterval = time.Second
-
-var allRefs = proto.SpanOfKind(refstore.KindRef)
-
-// labelTable finds refs by their labels.
-type labelTable struct{ derivedTable }
-
-func newLabelTable(labeler refstore.Labeler) *labelTable {
-	return &labelTable{derivedTable{span: allRefs, rowsOf: func(e refstore.Entry) (rows [][]byte) {
-		for _, label := range labeler(e) {
-			rows = append(rows, proto.EncodeRow(e.Key, label))
-		}
-		return rows
-	}}}
-}
-
-// keepLabels builds the table, and keeps it close to the log.
-func (r *replica) keepLabels(ctx context.Context) {
-	for running := true; running; running = wait.For(ctx, labelInterval) {
-		if err := r.withLabels(ctx, func(snapshot) error { return nil }); err != nil {
-			r.log.Debug("the table of labels is behind", "err", r.explain(err))
-		}
-	}
-}
-
-func (r *replica) withLabels(ctx context.Context, see func(snapshot) error) error {
-	return r.withDerived(ctx, &r.labels.derivedTable, see)
-}
-
-// find returns the keys and labels of the refs that a query chooses, in the slots that the shard owns. A name may have
+// findLabelled returns the keys and labels of the refs that a query chooses, in the slots that the shard owns. A name may have
 // millions in thousands of groups, so it looks no deeper into each than it takes to fill the answer (I7).
-func (t *labelTable) find(q proto.LabelQuery, owned *cluster.SlotSet) []refstore.Labelled {
+func findLabelled(rows tables.Rows, q proto.LabelQuery, owned *cluster.SlotSet) []refstore.Labelled {
 	counts := func(key refstore.Key) bool { return q.Within.Contains(key.Name) && owned.Has(key.Slot()) }
 	for depth := 1; ; depth = min(4*depth, q.Depth) {
-		found, more := t.latestOfEachGroup(q, depth, counts)
+		found, more := latestOfEachGroup(rows, q, depth, counts)
 		distinct := make(map[string]bool, len(found))
 		for _, ref := range found {
 			distinct[ref.Key.Name] = true
@@ -65,9 +33,9 @@ func (t *labelTable) find(q proto.LabelQuery, owned *cluster.SlotSet) []refstore
 
 // latestOfEachGroup returns so many refs of each group that could have a place, beside the reserved ones. It reports whether
 // some group may have more.
-func (t *labelTable) latestOfEachGroup(q proto.LabelQuery, depth int, counts func(refstore.Key) bool) (found []refstore.Labelled, more bool) {
+func latestOfEachGroup(rows tables.Rows, q proto.LabelQuery, depth int, counts func(refstore.Key) bool) (found []refstore.Labelled, more bool) {
 	take := func(group []byte, most int) (taken int) {
-		for row := range t.rows.From(group, group) {
+		for row := range rows(group, group) {
 			if ref := proto.DecodeRow(row); counts(ref.Key) {
 				found, taken = append(found, ref), taken+1
 			}
@@ -81,7 +49,7 @@ func (t *labelTable) latestOfEachGroup(q proto.LabelQuery, depth int, counts fun
 	own := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name, Group: q.Group})[:proto.RowGroupEnd]
 	take(own, min(depth+q.Reserved, q.Depth))
 	groups := 0
-	for group := range distinct(&t.rows, own[:proto.RowNameEnd], proto.RowGroupEnd) {
+	for group := range distinct(rows, own[:proto.RowNameEnd], proto.RowGroupEnd) {
 		if !bytes.Equal(group, own) && take(group, depth) > 0 {
 			groups++
 		}
@@ -97,10 +65,10 @@ func (r *replica) serveLabelled(ctx context.Context, in []byte, out *proto.Respo
 	if err := message.Decode(in, req.Fields); err != nil {
 		return err
 	}
-	return r.withLabels(ctx, func(v snapshot) error {
+	return r.withTables(ctx, func(v snapshot, view *tables.View) error {
 		p := &proto.Page{Rev: v.rev, Slots: v.table.Owned}
 		for _, q := range req {
-			found, entry := r.labels.find(q, &p.Slots), snapshot.state
+			found, entry := findLabelled(view.Owners(), q, &p.Slots), snapshot.state
 			if len(found) >= proto.WideKeys {
 				r.updateReadCache(v)
 				entry = r.readCache.entry
@@ -125,9 +93,9 @@ func (r *replica) serveLabelDigest(ctx context.Context, in []byte, out *proto.Re
 		return err
 	}
 	repo := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{})[:proto.RowRepoEnd]
-	return r.withLabels(ctx, func(v snapshot) error {
+	return r.withTables(ctx, func(v snapshot, view *tables.View) error {
 		p := &proto.Page{Rev: v.rev, Slots: v.table.Owned}
-		for row := range r.labels.rows.From(repo, repo) {
+		for row := range view.Owners()(repo, repo) {
 			if p.Slots.Has(proto.DecodeRow(row).Key.Slot()) {
 				p.Digest += xxhash.Sum64(row)
 			}
@@ -138,14 +106,18 @@ func (r *replica) serveLabelDigest(ctx context.Context, in []byte, out *proto.Re
 }
 
 // distinct yields once each the first so many bytes of the rows that begin with a prefix. It seeks from one to the next.
-func distinct(rows *rowset.Set, prefix []byte, length int) iter.Seq[[]byte] {
+func distinct(rows tables.Rows, prefix []byte, length int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for start, more := prefix, true; more; {
-			more = false
-			for row := range rows.From(start, prefix) {
-				start, more = []byte(refstore.Below(string(row[:length])).End), yield(row[:length])
+		for start := prefix; ; {
+			var next []byte
+			for row := range rows(start, prefix) {
+				next = bytes.Clone(row[:length])
 				break
 			}
+			if next == nil || !yield(next) {
+				return
+			}
+			start = []byte(refstore.Below(string(next)).End)
 		}
 	}
 }

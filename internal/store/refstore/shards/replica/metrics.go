@@ -39,6 +39,12 @@ var (
 	followedChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_followed_changes_total", Help: "Writes that were read from the log again, to bring listings up to date.",
 	})
+	tableEntries = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_shard_table_entries_total", Help: "Entries that this node's shard members have taken into their tables.",
+	})
+	tableLines = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_shard_table_lines_total", Help: "Changed lines that this node's shard members have looked at for new commits.",
+	})
 	slowBarriers = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_slow_barriers_total", Help: "Calls that waited for a round of Raft's heartbeats.",
 	})

@@ -24,12 +24,12 @@ func (r *inquireRequest) fields(c *message.Codec) {
 // recoveryLeap is more generations than the lost ends of some shards' logs could have given a slot.
 const recoveryLeap = 64
 
-// tables is every shard's table at one moment.
+// slotTables is every shard's table at one moment.
 //
 // A recovery sets a shard back to any earlier point of its log, so it may own slots that it has since
 // given away, or lack ones that it has since taken. Generations put the rows of a slot in order, and the
 // slot goes to the latest copy. This depends on the tables alone, so two recoveries agree.
-type tables map[cluster.ShardID]*proto.Table
+type slotTables map[cluster.ShardID]*proto.Table
 
 // claim has a shard own some slots, with whatever it holds of them.
 type claim struct {
@@ -48,7 +48,7 @@ type reassignment struct {
 	lost int
 }
 
-func (ts tables) afterRecovery(recovered cluster.ShardID) reassignment {
+func (ts slotTables) afterRecovery(recovered cluster.ShardID) reassignment {
 	var latest [cluster.Slots]uint32
 	as := proto.SlotRow{State: proto.Owned}
 	for _, t := range ts {
@@ -94,14 +94,14 @@ func standing(s proto.SlotRow) []uint32 {
 }
 
 // same reports whether no slot has changed hands between two moments.
-func (ts tables) same(other tables) bool {
+func (ts slotTables) same(other slotTables) bool {
 	return maps.EqualFunc(ts, other, func(a, b *proto.Table) bool {
 		return slices.EqualFunc(a.Slots[:], b.Slots[:], proto.SlotRow.Same)
 	})
 }
 
 // complete fails if a table names a shard that has none here.
-func (ts tables) complete() error {
+func (ts slotTables) complete() error {
 	for _, t := range ts {
 		for _, s := range t.Slots {
 			if s.Peer != 0 && ts[s.Peer] == nil {

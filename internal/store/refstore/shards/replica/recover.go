@@ -127,10 +127,10 @@ func yield(s *proto.SlotRow, owner cluster.ShardID, generation uint32) {
 }
 
 // inquireUntilStill asks until two rounds agree, which shows that they are of one moment.
-func (r *replica) inquireUntilStill(ctx context.Context, fence refstore.Fence) (tables, error) {
+func (r *replica) inquireUntilStill(ctx context.Context, fence refstore.Fence) (slotTables, error) {
 	req := message.Encode((&inquireRequest{r.id, proto.RaiseRequest{Watermark: fence}}).fields)
-	for last := tables(nil); ; {
-		now := tables{}
+	for last := slotTables(nil); ; {
+		now := slotTables{}
 		for id, shard := range r.pool.Catalog.State().Shards {
 			if id == r.id || !shard.Founded {
 				continue

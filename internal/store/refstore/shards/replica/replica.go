@@ -51,8 +51,7 @@ type replica struct {
 
 	readCache readCache
 	rangeLogs *otter.Cache[string, *rangeLog]
-	labels    *labelTable
-	census    derivedTable
+	derived   *derived
 	writers   keyLocks
 	commits   batch.Batcher[*proposal]
 	// full is set once the database has more than fullBytes in use, and brimming once it has more than brimBytes.
@@ -74,8 +73,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r := &replica{
 		id: id, member: member, etcd: etcd,
 		pool: server.pool, recoveries: server.Recoveries, log: slog.With("shard", id),
-		labels:    newLabelTable(server.labeler),
-		census:    derivedTable{span: proto.AllEntries, rowsOf: censusRows(server.holder)},
+		derived:   newDerived(etcd.Folder(), server.schema),
 		attacher:  server.Attacher,
 		rangeLogs: otter.Must(&otter.Options[string, *rangeLog]{MaximumSize: maxRangeLogs}),
 		writers:   keyLocks{locks: map[refstore.Key]*keyLock{}},
@@ -105,7 +103,7 @@ func (r *replica) run(ctx context.Context) {
 	defer r.setOpen(false)
 	background.Go(func() { r.trackLeader(ctx) })
 	background.Go(func() { r.keepUp(ctx) })
-	background.Go(func() { r.keepLabels(ctx) })
+	background.Go(func() { r.keepTables(ctx) })
 	r.awaitEnd(ctx)
 	cancel()
 	background.Wait()
@@ -138,7 +136,6 @@ func (r *replica) trackLeader(ctx context.Context) {
 		termCtx, cancel := context.WithCancel(ctx)
 		r.termCtx.Store(&termCtx)
 		tasks.Go(func() { r.runTasks(termCtx) })
-		tasks.Go(func() { r.keepCensus(termCtx) })
 		for _, f := range r.feeds {
 			tasks.Go(func() { r.runFeed(termCtx, f) })
 		}

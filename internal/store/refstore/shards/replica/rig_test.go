@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
+	"coppice.dev/coppice/internal/store/refstore/shards/tables"
 )
 
 // TestMain bounds the tests that run at once. Each has several etcd servers, and under the race detector
@@ -36,8 +37,8 @@ func newRig(t testing.TB, count, owning, size int, consumers ...refstore.Consume
 		shards[cluster.ShardID(i+1)] = cluster.Shard{}
 	}
 	r := &rig{catalog: catalog.NewMemory(cluster.State{Shards: shards})}
-	r.Cluster = shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, holder refstore.Holder) *Server {
-		server := NewServer(calls, pool, labeler, holder)
+	r.Cluster = shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, schema tables.Schema) *Server {
+		server := NewServer(calls, pool, schema)
 		server.Recoveries, server.Consumers = r.catalog, consumers
 		return server
 	}, count, owning, size)

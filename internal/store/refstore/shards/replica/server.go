@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/shards/tables"
 )
 
 // Member is one node's member of a shard's etcd group. Package etcdgroup provides it.
@@ -36,8 +37,7 @@ type Server struct {
 	Attacher refstore.Attacher
 
 	pool     *conn.Pool
-	labeler  refstore.Labeler
-	holder   refstore.Holder
+	schema   tables.Schema
 	replicas sync.Map // cluster.ShardID to *replica
 }
 
@@ -45,33 +45,34 @@ type Server struct {
 type handler func(r *replica, ctx context.Context, in []byte, out *proto.Response) error
 
 // NewServer registers the handlers. The pool must be the node's own.
-func NewServer(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, holder refstore.Holder) *Server {
-	s := &Server{pool: pool, labeler: labeler, holder: holder}
+func NewServer(calls *rpc.Server, pool *conn.Pool, schema tables.Schema) *Server {
+	s := &Server{pool: pool, schema: schema}
 	for m, h := range map[proto.Method]handler{
-		proto.MethodRead:        (*replica).serveRead,
-		proto.MethodSharedRead:  (*replica).serveRead,
-		proto.MethodSwap:        (*replica).serveSwap,
-		proto.MethodRefresh:     (*replica).serveRefresh,
-		proto.MethodChanges:     (*replica).serveChanges,
-		proto.MethodHistory:     (*replica).serveHistory,
-		proto.MethodLabelled:    (*replica).serveLabelled,
-		proto.MethodLabelDigest: (*replica).serveLabelDigest,
-		proto.MethodCensus:      (*replica).serveCensus,
-		proto.MethodPing:        func(*replica, context.Context, []byte, *proto.Response) error { return nil },
-		proto.MethodScan:        (*replica).serveScan,
-		proto.MethodWatch:       (*replica).serveWatch,
-		proto.MethodAwaitFeed:   (*replica).serveAwaitFeed,
-		proto.MethodRescan:      (*replica).serveRescan,
-		proto.MethodRaise:       (*replica).serveRaise,
-		proto.MethodReport:      (*replica).serveReport,
-		proto.MethodTouch:       (*replica).serveTouch,
-		proto.MethodReceive:     (*replica).serveReceive,
-		proto.MethodFollow:      (*replica).serveFollow,
-		proto.MethodFreeze:      (*replica).serveFreeze,
-		proto.MethodAskSource:   (*replica).serveAskSource,
-		proto.MethodRelease:     (*replica).serveRelease,
-		proto.MethodInquire:     (*replica).serveInquire,
-		proto.MethodClaim:       (*replica).serveClaim,
+		proto.MethodRead:          (*replica).serveRead,
+		proto.MethodSharedRead:    (*replica).serveRead,
+		proto.MethodSwap:          (*replica).serveSwap,
+		proto.MethodRefresh:       (*replica).serveRefresh,
+		proto.MethodChanges:       (*replica).serveChanges,
+		proto.MethodHistory:       (*replica).serveHistory,
+		proto.MethodLabelled:      (*replica).serveLabelled,
+		proto.MethodLabelDigest:   (*replica).serveLabelDigest,
+		proto.MethodCensus:        (*replica).serveCensus,
+		proto.MethodRoots:         (*replica).serveRoots,
+		proto.MethodRebuildTables: (*replica).serveRebuildTables,
+		proto.MethodPing:          func(*replica, context.Context, []byte, *proto.Response) error { return nil },
+		proto.MethodScan:          (*replica).serveScan,
+		proto.MethodWatch:         (*replica).serveWatch,
+		proto.MethodAwaitFeed:     (*replica).serveAwaitFeed,
+		proto.MethodRaise:         (*replica).serveRaise,
+		proto.MethodReport:        (*replica).serveReport,
+		proto.MethodTouch:         (*replica).serveTouch,
+		proto.MethodReceive:       (*replica).serveReceive,
+		proto.MethodFollow:        (*replica).serveFollow,
+		proto.MethodFreeze:        (*replica).serveFreeze,
+		proto.MethodAskSource:     (*replica).serveAskSource,
+		proto.MethodRelease:       (*replica).serveRelease,
+		proto.MethodInquire:       (*replica).serveInquire,
+		proto.MethodClaim:         (*replica).serveClaim,
 	} {
 		calls.HandleRecycling(m.Name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, m, h, req) })
 	}

@@ -17,9 +17,9 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/tables"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 )
 
@@ -33,6 +33,8 @@ type Cluster struct {
 	servers, gateways sync.Map // cluster.NodeID to Host, and to the node's *shards.Client
 	running           sync.WaitGroup
 
+	// Roots is every member's reader of packs.
+	Roots storetest.Roots
 	// Cut holds the addresses of the nodes that calls get to neither in nor out.
 	Cut sync.Map
 	// CutLinks holds the [2]string of a caller's address and a callee's, between which alone no call passes.
@@ -50,11 +52,11 @@ type Host interface {
 // Start starts count shards of the given size, and spreads the slots over the first owning of them. newServer is
 // replica.NewServer.
 func Start[H Host](
-	t testing.TB, newServer func(*rpc.Server, *conn.Pool, refstore.Labeler, refstore.Holder) H, count, owning, size int,
+	t testing.TB, newServer func(*rpc.Server, *conn.Pool, tables.Schema) H, count, owning, size int,
 ) *Cluster {
 	r := &Cluster{T: t, Groups: map[cluster.ShardID]*grouptest.Group{}}
 	r.newServer = func(s *rpc.Server, pool *conn.Pool) Host {
-		return newServer(s, pool, storetest.Labeler, storetest.Holder)
+		return newServer(s, pool, tables.Schema{Labels: storetest.Labeler, Holdings: storetest.Holder, Roots: &r.Roots})
 	}
 	t.Cleanup(r.running.Wait)
 	state := &cluster.State{Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}

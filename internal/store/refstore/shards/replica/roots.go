@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/shards/tables"
+	"coppice.dev/coppice/internal/support/background"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// linesAtOnce bounds the lines whose packs a member has open, which may be in a bucket.
+	linesAtOnce = 64
+	// retryLineAfter is the rest of a line that could not be read. It holds up no other.
+	retryLineAfter = time.Second
+	// A query waits so long for the lines that were queued before it. Then it leaves those to its caller.
+	unreadPatience = 100 * time.Millisecond
+	// An answer has about maxMatches, and at least minMatches of each prefix that has so many (I7).
+	maxMatches, minMatches = 4096, 32
+	// maxQueueRows bounds the places in the queue, of any repository, that a query looks at (I7).
+	maxQueueRows = 8192
+)
+
+// maxUnread bounds the lines that an answer leaves to its caller, and queuePage those that are begun under one snapshot (I7).
+var maxUnread, queuePage = limit.Of(256, 16), limit.Of(256, 3)
+
+type lineKey struct {
+	repo cluster.RepoID
+	id   refstore.LineID
+}
+
+// lineReader works through the queue of a member's table of commits.
+type lineReader struct {
+	*replica
+	db *tables.DB
+	// ctx ends at stop.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	places  *semaphore.Weighted
+	running sync.WaitGroup
+	// busy has the keys of the lines that are being read, or rest after a failure.
+	busy sync.Map
+}
+
+// lineJob is a line's places in the queue, and the entry that then held it.
+type lineJob struct {
+	places []tables.Queued
+	holder *refstore.Entry
+}
+
+func (r *replica) newLineReader(ctx context.Context, db *tables.DB) *lineReader {
+	ctx, cancel := context.WithCancel(ctx)
+	return &lineReader{replica: r, db: db, ctx: ctx, cancel: cancel, places: semaphore.NewWeighted(linesAtOnce)}
+}
+
+func (l *lineReader) stop() {
+	l.cancel()
+	l.running.Wait()
+}
+
+// startQueued brings the tables up to date, and begins to read each line that is then in the queue.
+func (l *lineReader) startQueued() error {
+	var last *tables.Queued
+	var until uint64
+	for more := true; more; {
+		jobs := map[lineKey]*lineJob{}
+		more = false
+		err := l.withTables(l.ctx, func(v snapshot, view *tables.View) error {
+			l.derived.built.Store(view.Oldest() > view.Cursor.Scanned)
+			until = cmp.Or(until, view.Cursor.Step)
+			for q := range view.Queue(last) {
+				if more = len(jobs) == queuePage; more || q.Step > until {
+					break
+				}
+				key := lineKey{q.Repo, q.ID}
+				if _, isBusy := l.busy.Load(key); !isBusy {
+					jobs[key] = cmp.Or(jobs[key], new(lineJob))
+					jobs[key].places = append(jobs[key].places, q)
+				}
+				last = &q
+			}
+			return readHolders(v, view, jobs)
+		})
+		if err != nil || l.db.IsFull() {
+			return err
+		}
+		for key, job := range jobs {
+			if err := l.places.Acquire(l.ctx, 1); err != nil {
+				return err
+			}
+			l.busy.Store(key, nil)
+			l.running.Go(func() { l.read(key, job) })
+		}
+	}
+	return nil
+}
+
+func readHolders(v snapshot, view *tables.View, jobs map[lineKey]*lineJob) error {
+	for _, job := range jobs {
+		if key, held := view.Holder(job.places[0]); held {
+			e, err := v.state(key)
+			if err != nil {
+				return err
+			}
+			job.holder = &e
+		}
+	}
+	return nil
+}
+
+func (l *lineReader) read(key lineKey, job *lineJob) {
+	defer l.places.Release(1)
+	tableLines.Inc()
+	err := panics.Guard(func() error { return l.db.Read(l.ctx, job.places, job.holder) })
+	background.NoteOf(l.ctx, "read_commits", fmt.Sprintf("%s in repository %d", job.places[0].Ref, key.repo), err)
+	if err != nil {
+		time.AfterFunc(retryLineAfter, func() { l.busy.Delete(key) })
+		return
+	}
+	l.busy.Delete(key)
+}
+
+func (d *derived) wakeUp() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// serveRoots answers from the table of commits. The page is Behind if that has too much still to read for the answer to be whole.
+func (r *replica) serveRoots(ctx context.Context, in []byte, out *proto.Response) error {
+	var req proto.RootRequest
+	if err := message.Decode(in, req.Fields); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, proto.WatchPoll)
+	defer cancel()
+	page := &proto.Page{Behind: true}
+	var asked uint64
+	began := time.Now()
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = 2*pause + time.Millisecond {
+		err := r.withTables(ctx, func(v snapshot, view *tables.View) error {
+			asked = cmp.Or(asked, view.Cursor.Step)
+			unread, oldest, isAll := unreadLines(view, req.Repo)
+			if isAll && oldest > asked || time.Since(began) >= unreadPatience {
+				page = findRoots(view, req.RootQuery)
+				page.Slots, page.Roots.Unread, page.Behind = v.table.Owned, unread, !isAll
+				cancel()
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errDeriving) {
+			return err
+		}
+		r.derived.wakeUp()
+	}
+	out.SetPage(page)
+	return nil
+}
+
+// unreadLines returns the queued lines of a repository, and the step of the oldest, unless there are too many.
+func unreadLines(view *tables.View, repo cluster.RepoID) (lines []refstore.Line, oldest uint64, isAll bool) {
+	seen, rows, oldest := map[refstore.LineID]bool{}, 0, view.Cursor.Step+1
+	for q := range view.Queue(nil) {
+		if q.Repo == repo && !seen[q.ID] {
+			lines, seen[q.ID], oldest = append(lines, q.Line), true, min(oldest, q.Step)
+		}
+		if rows++; rows > maxQueueRows || len(lines) > maxUnread {
+			return nil, 0, false
+		}
+	}
+	return lines, oldest, true
+}
+
+func findRoots(view *tables.View, q refstore.RootQuery) *proto.Page {
+	page := new(proto.Page)
+	for _, prefix := range q.Prefixes {
+		matches, more := view.Find(q, prefix, max(maxMatches/len(q.Prefixes), minMatches))
+		page.Roots.Matches, page.Crowded = append(page.Roots.Matches, matches...), page.Crowded || more
+	}
+	return page
+}
