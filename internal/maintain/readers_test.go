@@ -447,7 +447,7 @@ func TestASlowLandingOutlastsTheCompactionsOfTrunk(t *testing.T) {
 		slow := w.Gateway(w.Refs, hastyChurn{w.Packs, w})
 		lander := mergequeue.New(mergequeue.Config{Store: slow.Store, Pusher: slow.Pusher})
 		request := w.Request("refs/for/main", object.ID{}, tip, w.client.Pack(tip, base))
-		if err := lander.Land(t.Context(), request, mergequeue.Rebase, func() {}).Err; err != nil {
+		if err := lander.Land(t.Context(), request, mergequeue.Terms{}, func() {}).Err; err != nil {
 			t.Error(err)
 		}
 	})

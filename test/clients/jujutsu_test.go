@@ -1,13 +1,16 @@
 package clients
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/server/api"
 	"coppice.dev/coppice/test/devcluster"
 	"coppice.dev/coppice/test/recent"
 )
@@ -49,11 +52,15 @@ func (j jujutsu) fetchAndKeep(files ...string) {
 	}
 }
 
-func TestJujutsuKeepsItsWorkUnderAnUnlistedPrefix(t *testing.T) {
+func useJujutsu(t *testing.T) {
 	recent.Use(t)
 	for name, value := range map[string]string{"JJ_USER": "A", "JJ_EMAIL": "a@example.com", "JJ_CONFIG": t.TempDir(), "XDG_CONFIG_HOME": t.TempDir()} {
 		t.Setenv(name, value)
 	}
+}
+
+func TestJujutsuKeepsItsWorkUnderAnUnlistedPrefix(t *testing.T) {
+	useJujutsu(t)
 	c := devcluster.Start(t)
 	coppice := func(args ...string) string {
 		out, err := c.Coppice(args...)
@@ -118,4 +125,58 @@ func TestJujutsuKeepsItsWorkUnderAnUnlistedPrefix(t *testing.T) {
 			expect(j, branch, j.run("log --no-graph -r @- -T commit_id"))
 		}
 	})
+}
+
+func TestJujutsuReplacesAStackThatWaits(t *testing.T) {
+	useJujutsu(t)
+	c := devcluster.Start(t)
+	coppice := func(args ...string) string {
+		out, err := c.Coppice(args...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return out
+	}
+	author := gittest.New(t)
+	edit(author, "file", 0)
+	author.Run("push", c.GitURL(0, "author", devcluster.Repo), "HEAD:refs/heads/main")
+	coppice("policy", "set", devcluster.Repo, "main", "--require-check", "tests")
+	url := strings.Replace(c.GitURL(1, "agent", devcluster.Repo), c.Token, coppice("token", "create", "--repo", devcluster.Repo, "--write"), 1)
+	j := cloneWithJujutsu(t, url)
+	j.commit("lower", "lower")
+	j.commit("upper", "upper")
+	wantWaiting := func(subjects ...string) (last string) {
+		t.Helper()
+		var page api.Changes
+		if err := json.Unmarshal([]byte(coppice("queue", "list", devcluster.Repo, "--json")), &page); err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		for _, change := range page.Changes {
+			got, last = append(got, change.Subject), change.Commit.String()
+		}
+		if !slices.Equal(got, subjects) {
+			t.Fatalf("%q are waiting, want %q", got, subjects)
+		}
+		return last
+	}
+	upload := func(revision string) { j.run("gerrit upload -r %s -b main --remote origin", revision) }
+	upload("lower")
+	upload("upper")
+	wantWaiting("lower", "upper")
+
+	j.run("describe lower -m lower2")
+	upload("upper")
+	wantWaiting("upper")
+
+	// These commits have no trailer, and are known by Jujutsu's header alone.
+	j.run("describe upper -m upper2")
+	run(t, j.dir, "git", "push", "origin", "upper:refs/for/main")
+	last := wantWaiting("upper2")
+	coppice("check", "set", devcluster.Repo, last, "tests", "pass")
+	coppice("queue", "wait", devcluster.Repo, last)
+	author.Run("fetch", url, "main")
+	if got := author.Run("log", "--format=%s", "HEAD..FETCH_HEAD"); got != "upper2\nlower2" {
+		t.Errorf("trunk has got %q", got)
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // laterParts are as storedParts, for what the releases before format 3 could not store.
-var laterParts = []func(*oldSite) (check func()){waitingChanges, waitingEvents, filesInLFS}
+var laterParts = []func(*oldSite) (check func()){waitingChanges, namedChange, waitingEvents, filesInLFS}
 
 // newRepo returns a clone of a new repository with one commit.
 func (s *site) newRepo(name string) *gittest.Repo {
@@ -95,5 +95,20 @@ func backups(s *oldSite) func() {
 		author.Run("push", "origin", "HEAD:refs/heads/main")
 		s.coppice("backup", repo, place)
 		restore("second-copy")
+	}
+}
+
+// No earlier release noted a waiting change's Change-Id.
+func namedChange(s *oldSite) func() {
+	const repo = "revised"
+	author := s.newCheckedRepo(repo)
+	change(author, "file")
+	author.Run("commit", "--amend", "-m", "Old", "-m", "Change-Id: I1")
+	old := author.Run("rev-parse", "HEAD")
+	author.Run("push", "origin", "HEAD:refs/for/main")
+	return func() {
+		author.Run("commit", "--amend", "-m", "New", "-m", "Change-Id: I1")
+		author.Run("push", "origin", "HEAD:refs/for/main")
+		s.requireSame("the end of the old version", string(s.queued(repo, old).Reason), "replaced")
 	}
 }

@@ -55,11 +55,11 @@ func holdUnvouched(ctx context.Context, stores Stores) error {
 	})
 }
 
-func findOverlooked(ctx context.Context, stores Stores) error {
+func examineChanges(ctx context.Context, stores Stores) error {
 	searching, cancel := context.WithTimeout(ctx, squashesWithin)
 	defer cancel()
 	return errors.Join(eachRepo(searching, stores, func(ctx context.Context, changes Changes) error {
-		changes.FindOverlooked(ctx)
+		changes.Examine(ctx)
 		return nil
 	}), ctx.Err())
 }
@@ -112,22 +112,23 @@ func pushArguments(c *checks.Change) string {
 	return arguments
 }
 
-// FindOverlooked corrects the changes that landed beneath a squash unnoticed. It tries until squashesWithin has passed, and then
-// logs the failure.
-func (m Changes) FindOverlooked(ctx context.Context) {
+// Examine corrects the changes that landed beneath a squash unnoticed, and names those that wait, so that they can be replaced.
+// It tries until squashesWithin has passed, and then logs the failure.
+func (m Changes) Examine(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, squashesWithin)
 	defer cancel()
 	lander := mergequeue.New(mergequeue.Config{Store: m.Store, Pusher: push.New(m.Store, push.Config{})})
 	for {
 		branches, err := checks.Branches(ctx, m.Store.RefDB, m.Repo.ID)
 		for _, branch := range branches {
-			err = errors.Join(err, lander.FindOverlooked(ctx, m.Repo, m.queue(branch)))
+			err = errors.Join(err, lander.FindOverlooked(ctx, m.Repo, m.queue(branch)), lander.NameWaiting(ctx, m.Repo, m.queue(branch)))
 		}
 		if err == nil {
 			return
 		}
 		if !wait.For(ctx, squashesPause) {
-			slog.Warn("a change beneath a squash that an earlier release landed may be called dropped", "repo", m.Repo.Title(), "err", err)
+			slog.Warn("an earlier release's change may be called dropped though it landed in a squash, or may not be replaced",
+				"repo", m.Repo.Title(), "err", err)
 			return
 		}
 	}

@@ -65,7 +65,7 @@ var Steps = Plan{
 	{Format: formatSealedSecrets, Name: "mend the owners whose names were cut at a colon", Cluster: uncutOwners},
 
 	{Format: formatExactListings, Name: "hold the changes that no credential vouches for", Cluster: holdUnvouched},
-	{Format: formatExactListings, Name: "find the changes that landed beneath a squash", Cluster: findOverlooked},
+	{Format: formatExactListings, Name: "find the changes that landed beneath a squash, and name those that wait", Cluster: examineChanges},
 	{Format: formatExactListings, Name: "declare the user names that fleets share", Cluster: declareFleets},
 }
 

@@ -43,7 +43,9 @@ const (
 	Rejected  Reason = "rejected"
 	TimedOut  Reason = "timed_out"
 	Withdrawn Reason = "withdrawn"
-	Conflict  Reason = "conflict"
+	// Replaced changes have a commit of which a new version has been pushed.
+	Replaced Reason = "replaced"
+	Conflict Reason = "conflict"
 	// Refused is for whatever else would refuse a push, such as a credential that has been revoked.
 	Refused Reason = "refused"
 )
@@ -58,6 +60,9 @@ type Change struct {
 	Subject string `json:"subject"`
 	// Commits are those that the branch lacked, parents first. No other may land as part of this change.
 	Commits []object.ID `json:"commits,omitempty"`
+	// Name is what its pusher gave as -o change, if anything. Versions has that and the names of the Commits, until it is saved as ended.
+	Name     string   `json:"name,omitempty"`
+	Versions Versions `json:"versions,omitempty"`
 	// After is the line of the last Discard that the head had when the change came.
 	After line.ID `json:"after,omitzero"`
 	// Bytes is the size of what its commits add.
@@ -108,6 +113,8 @@ type Change struct {
 	Ended   time.Time `json:"ended,omitzero"`
 	Reason  Reason    `json:"reason,omitempty"`
 	Message string    `json:"message,omitempty"`
+	// ReplacedBy is the Commit of the change that has Replaced it.
+	ReplacedBy object.ID `json:"replaced_by,omitzero"`
 
 	// version is that of its record in the queue, and batched says that this has it in a batch.
 	version refstore.Version
@@ -151,7 +158,7 @@ func (c *Change) Brought(commit object.ID) bool { return slices.Contains(c.broug
 func (c *Change) Land(as object.ID) {
 	c.beneath, c.Reason, c.Message = c.Commits[:max(len(c.Commits), 1)-1], "", ""
 	c.end(Landed, as)
-	c.MayBeIn = nil
+	c.MayBeIn, c.ReplacedBy = nil, object.ID{}
 }
 
 // Drop ends a change that has not landed.

@@ -23,7 +23,8 @@ import (
 //	KindOutcome  @ AGE COMMIT        a change that has ended, the latest first
 //	KindOutcome  c COMMIT            the same, to be found by its commit
 //	KindOutcome  d HASH              the date of a commit that was asked for through the API
-const byCommit, byAge, byRequest = "c", "@", "d"
+//	KindOutcome  n NAME              the commit that last landed under a name
+const byCommit, byAge, byRequest, byName = "c", "@", "d", "n"
 
 // maxOutcomes bounds those that are kept for one branch (I7).
 const maxOutcomes = 50_000
@@ -69,14 +70,26 @@ func (q *Queue) IsOpen() bool { return q.version != refstore.Absent }
 
 // Read returns the changes that have a record in the queue, the oldest first, as they were at one moment.
 func (q *Queue) Read(ctx context.Context) ([]*Change, error) {
-	keys := refstore.Range{Kind: refstore.KindQueued, Repo: q.Repo, Prefix: q.headKey().Name}
-	records, err := list(ctx, q.DB, keys, func(r *refdb.Record) (*refdb.Record, error) { return r, nil })
-	if err != nil {
-		return nil, err
+	return q.read(ctx, func(*Change) bool { return true })
+}
+
+// read keeps only the changes that are wanted.
+func (q *Queue) read(ctx context.Context, wanted func(*Change) bool) (changes []*Change, _ error) {
+	q.head, q.version = head{}, refstore.Absent
+	for r, err := range q.DB.Notes(ctx, refstore.Range{Kind: refstore.KindQueued, Repo: q.Repo, Prefix: q.headKey().Name}) {
+		var c *Change
+		if err == nil {
+			c, err = q.takeOne(r)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if c != nil && wanted(c) {
+			changes = append(changes, c)
+		}
 	}
-	changes, err := q.take(records)
 	slices.SortStableFunc(changes, func(a, b *Change) int { return cmp.Compare(a.Queued.UnixMicro(), b.Queued.UnixMicro()) })
-	return changes, err
+	return changes, nil
 }
 
 // Find returns the latest change that pushed a commit, or nil.
@@ -117,24 +130,32 @@ func (q *Queue) StillDropped(ctx context.Context, commits []object.ID) (dropped 
 func (q *Queue) take(records []*refdb.Record) (changes []*Change, _ error) {
 	q.head, q.version = head{}, refstore.Absent
 	for _, r := range records {
-		if r.Key == q.headKey() {
-			q.version = r.Version
-			if err := decode(r, &q.head); err != nil {
-				return nil, err
-			}
-		} else if r.Kind != refdb.Absent {
-			c, err := decodeChange(r)
-			if err != nil {
-				return nil, err
-			}
-			if q.hasLanded(c) {
-				c.brought = slices.DeleteFunc(slices.Clone(c.Commits), func(id object.ID) bool { return slices.Contains(c.Undone, id) })
-				c.Land(c.Became)
-			}
+		c, err := q.takeOne(r)
+		if err != nil {
+			return nil, err
+		}
+		if c != nil {
 			changes = append(changes, c)
 		}
 	}
 	return changes, nil
+}
+
+// takeOne returns nil for the head, and for an absent record.
+func (q *Queue) takeOne(r *refdb.Record) (*Change, error) {
+	if r.Key == q.headKey() {
+		q.version = r.Version
+		return nil, decode(r, &q.head)
+	}
+	if r.Kind == refdb.Absent {
+		return nil, nil
+	}
+	c, err := decodeChange(r)
+	if err == nil && q.hasLanded(c) {
+		c.brought = slices.DeleteFunc(slices.Clone(c.Commits), func(id object.ID) bool { return slices.Contains(c.Undone, id) })
+		c.Land(c.Became)
+	}
+	return c, err
 }
 
 func (q *Queue) hasLanded(c *Change) bool {
@@ -185,6 +206,11 @@ func (q *Queue) Admit(ctx context.Context, c *Change) (err error) {
 
 // Replace has a change take the place of one that never arrived, and take over its ref.
 func (c *Change) Replace(arriving *Change) { c.Ref, c.version = arriving.Ref, arriving.version }
+
+// IsUnchangedIn reports whether another reading of the change has the same record.
+func (c *Change) IsUnchangedIn(later *Change) bool {
+	return later.Commit == c.Commit && later.version == c.version
+}
 
 // Landing returns the steps that must join the swap which lands some changes. The queue must be open, and have none Unsettled.
 func (q *Queue) Landing(changes []*Change) (steps []refstore.Step) {

@@ -21,6 +21,9 @@ func (q *Queue) ReadBranch(ctx context.Context) (_ *refdb.Record, err error) {
 
 // Save stores some changes, a few at a time, unless they or the head have been written since they were read.
 func (q *Queue) Save(ctx context.Context, changes ...*Change) error {
+	if err := q.saveNames(ctx, changes); err != nil {
+		return err
+	}
 	for len(changes) > 0 {
 		each, err := q.steps(ctx, changes[:min(len(changes), maxSaveSteps)])
 		if err != nil {
@@ -54,6 +57,7 @@ func (q *Queue) steps(ctx context.Context, changes []*Change) ([][]refstore.Step
 		case Waiting:
 			step = put(step.Key, c.version, c)
 		case Landed, Dropped:
+			c.Versions = nil
 			ended, outcomes = append(ended, i), append(outcomes, q.key(refstore.KindOutcome, name))
 		}
 		each[i] = []refstore.Step{step}

@@ -1117,10 +1117,12 @@ components:
               state: { type: string, enum: [pending, success, failure, error] }
               commit: { type: string }
               url: { type: string }
+        name: { type: string, description: What was given as -o change=NAME }
         held: { type: string, description: Why a waiting change cannot land until it is pushed again }
         ended: { type: string, format: date-time }
         landed_as: { type: string }
-        reason: { type: string, enum: [failed, failed_together, rejected, timed_out, withdrawn, conflict, refused] }
+        reason: { type: string, enum: [failed, failed_together, rejected, timed_out, withdrawn, replaced, conflict, refused] }
+        replaced_by: { type: string, description: The pushed commit of the change that has replaced it }
         message: { type: string }
 
     Ref:

@@ -26,6 +26,8 @@ type Change struct {
 	Ref     string    `json:"ref,omitempty"`
 	Branch  string    `json:"branch"`
 	Subject string    `json:"subject"`
+	// Name is that of its -o change.
+	Name string `json:"name,omitempty"`
 	// Pusher is as in a LogEntry.
 	Pusher string       `json:"pusher"`
 	Queued time.Time    `json:"queued"`
@@ -40,6 +42,8 @@ type Change struct {
 	LandedAs object.ID     `json:"landed_as,omitzero"`
 	Reason   checks.Reason `json:"reason,omitempty"`
 	Message  string        `json:"message,omitempty"`
+	// ReplacedBy is the Commit of the change that has a new version of it.
+	ReplacedBy object.ID `json:"replaced_by,omitzero"`
 }
 
 // ChangeCheck is the state of one check: of a change's candidate, or for an approval, of one of its commits.
@@ -76,6 +80,7 @@ func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ..
 		d := Change{
 			Commit: c.Commit, Branch: c.Branch, Subject: c.Subject, Pusher: c.Pusher + ":" + c.User, Queued: c.Queued,
 			State: c.Stage, Candidate: c.Candidate, Checks: []ChangeCheck{}, Ended: c.Ended, Reason: c.Reason, Message: c.Message,
+			Name: c.Name, ReplacedBy: c.ReplacedBy,
 		}
 		switch c.Stage {
 		case checks.Landed:

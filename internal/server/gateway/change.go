@@ -311,11 +311,11 @@ func (g *Gateway) push(ctx context.Context, c *Call, ch change) []push.Result {
 // land hands a change to the merge queue, and gives up its permits while it waits there.
 func (g *Gateway) land(ctx context.Context, p *permits, ch change) push.Result {
 	c := p.call
-	style, err := mergequeue.StyleOf(ch.options.own)
+	terms, err := mergequeue.TermsOf(ch.options.own, c.Who)
 	if err != nil {
 		return push.Result{Ref: ch.updates[0].Ref, Err: err}
 	}
-	result := g.Lander.Land(ctx, g.pushRequest(c, ch), style, p.end)
+	result := g.Lander.Land(ctx, g.pushRequest(c, ch), terms, p.end)
 	// The caller does not own a commit that the queue made, so that must not count as served to them.
 	landed := result.Err == nil && result.Old != result.New && result.Queued == ""
 	if landed && result.New == ch.updates[0].New {

@@ -56,10 +56,10 @@ func (o options) check(landing bool) error {
 	}
 	known, what := []string{optionCreateOnly, optionLenient, optionMirror}, "a push to a ref"
 	if landing {
-		known, what = []string{mergequeue.OptionMerge, mergequeue.OptionSquash}, "a push to the merge queue"
+		known, what = []string{mergequeue.OptionMerge, mergequeue.OptionSquash, mergequeue.OptionChange + "NAME"}, "a push to the merge queue"
 	}
 	for _, option := range o.own {
-		if !slices.Contains(known, option) {
+		if isName := landing && strings.HasPrefix(option, mergequeue.OptionChange); !isName && !slices.Contains(known, option) {
 			return Problemf(http.StatusUnprocessableEntity,
 				"unknown push option %.64q, so nothing was changed; %s takes -o %s, and passes any name with a dot on to webhooks",
 				option, what, strings.Join(known, " or -o "))

@@ -84,6 +84,9 @@ func (g *Gateway) report(
 	quoted := map[string]string{} // Many refs may be refused for one reason.
 	for i, result := range results {
 		report.Results[i].Ref = result.Ref
+		if result.Err == nil && result.Note != "" {
+			_ = band.Progress(result.Note) // Close reports a failure.
+		}
 		if result.Err == nil && result.Queued != "" {
 			tellQueued(band, x.Repo, result)
 			continue

@@ -1,7 +1,9 @@
 package mergequeue
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,13 +25,17 @@ var crowdedChanges = 4096
 type admission struct {
 	*Lander
 	queue *checks.Queue
+	terms Terms
 	// sent is the ref of the record that it has tried to make Waiting, and superseded that of the outcome which it met before.
 	sent, superseded string
+	// note tells the pusher what that try did to other versions of the change.
+	note string
 }
 
 // admit puts a change in its branch's durable queue, with a candidate that tests it alone. It is safe to repeat.
-func (l *Lander) admit(ctx context.Context, req push.Request, c *change) (result push.Result) {
-	a := admission{Lander: l, queue: &checks.Queue{DB: l.config.Store.RefDB, Repo: c.repo.ID, Branch: c.ref, Permit: req.Permit}}
+func (l *Lander) admit(ctx context.Context, req push.Request, terms Terms, c *change) (result push.Result) {
+	a := admission{Lander: l, terms: terms}
+	a.queue = &checks.Queue{DB: l.config.Store.RefDB, Repo: c.repo.ID, Branch: c.ref, Permit: req.Permit}
 	err := checks.Retry(ctx, func() error {
 		earlier, err := a.queue.Find(ctx, c.tip)
 		switch {
@@ -38,10 +44,10 @@ func (l *Lander) admit(ctx context.Context, req push.Request, c *change) (result
 			result = push.Result{New: c.tip, Queued: a.sent}
 		case earlier == nil || earlier.Stage != checks.Waiting:
 			result, err = a.admitAnew(ctx, c, earlier)
-		case Style(earlier.Style) != c.style || earlier.Onto != c.onto:
+		case Style(earlier.Style) != c.style || earlier.Onto != c.onto || terms.Name != "" && terms.Name != earlier.Name:
 			err = &push.Refusal{Reason: push.Exists, Message: "this commit is in the queue already, with other options; withdraw it first"}
 		case earlier.Ref == a.sent:
-			result = push.Result{New: c.tip, Queued: earlier.Ref}
+			result = push.Result{New: c.tip, Queued: earlier.Ref, Note: a.note}
 		default:
 			result = push.Result{Old: c.tip, New: c.tip, Queued: earlier.Ref}
 			err = a.second(ctx, c, earlier)
@@ -85,8 +91,9 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 	if earlier != nil && earlier.Stage != checks.Arriving {
 		a.superseded = earlier.Ref
 	}
-	if err := checkRoom(ctx, q, c); err != nil {
-		return result, err
+	noRoom := checkRoom(ctx, q, c)
+	if noRoom != nil && !errors.Is(noRoom, errQueueFull) {
+		return result, noRoom
 	}
 	if earlier != nil && earlier.Reason == checks.TimedOut {
 		c.mustCopy = earlier.Alone() && earlier.Candidate.Commit == c.tip // CI may have seen that commit, and never finished.
@@ -96,22 +103,34 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 	}
 	b, result := a.mergeAlone(ctx, c, warmUpAllowance)
 	defer b.close()
-	if result.Err != nil {
+	if b.tried == nil {
 		return result, result.Err
 	}
+	r := a.newRevision(c, b.tried)
+	if result.Err != nil {
+		return result, r.explain(ctx, result.Err)
+	}
 	if result.Old == result.New {
-		return result, a.noteLanded(ctx, c.record(b), earlier, result.New)
+		err := r.noteLanded(ctx, earlier, result.New)
+		result.Note = a.note
+		return result, err
 	}
-	if len(b.todo) > maxCheckedCommits {
+	if todo := len(b.tried.todo); todo > maxCheckedCommits {
 		return result, &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
-			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, len(b.todo))}
+			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, todo)}
 	}
-	queued := c.record(b)
+	if noRoom != nil { // A new version takes an old one's place.
+		if err := r.survey(ctx); err != nil || len(r.outdated) == 0 {
+			return result, cmp.Or(err, noRoom)
+		}
+	}
+	queued := r.record
 	queued.Cluster, queued.After = a.config.Catalog.State().ID, q.LastDiscard()
 	(&entry{Change: queued}).assign(b.candidate(c.ref), b, 0)
 	if earlier != nil && earlier.Stage == checks.Arriving {
 		queued.Replace(earlier)
-	} else if err := q.Admit(ctx, queued); err != nil {
+	}
+	if err := r.arrive(ctx); err != nil {
 		return result, err
 	}
 
@@ -128,20 +147,24 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 		return result, err
 	}
 	queued.Stage, a.sent = checks.Waiting, queued.Ref
-	return push.Result{New: c.tip, Queued: queued.Ref}, q.Admit(ctx, queued)
+	err = r.replace(ctx)
+	return push.Result{New: c.tip, Queued: queued.Ref, Note: a.note}, err
 }
 
 // noteLanded stores the outcome of a change that adds nothing to its branch, for whoever is about to wait for it.
-func (a *admission) noteLanded(ctx context.Context, c, earlier *checks.Change, as object.ID) error {
-	switch {
-	case earlier == nil:
-	case earlier.Stage == checks.Landed:
-		return nil
-	case earlier.Stage == checks.Arriving:
-		c.Replace(earlier)
+func (r *revision) noteLanded(ctx context.Context, earlier *checks.Change, as object.ID) error {
+	if err := r.survey(ctx); err != nil {
+		return err
 	}
-	c.Land(as)
-	return a.queue.Save(ctx, c)
+	if earlier != nil && earlier.Stage == checks.Landed {
+		return r.save(ctx)
+	}
+	if earlier != nil && earlier.Stage == checks.Arriving {
+		r.record.Replace(earlier)
+	}
+	r.record.Commits = nil
+	r.record.Land(as)
+	return r.save(ctx, r.record)
 }
 
 // checkRoom gives each part of a queue its share of the bounds, so that a push need read only one.
@@ -159,13 +182,14 @@ func checkRoom(ctx context.Context, q *checks.Queue, c *change) error {
 func recordedSubject(c commit) string { return fmt.Sprintf("%.120s", c.subject()) }
 
 // record returns the durable form of a change that has been merged alone.
-func (c *change) record(b *batch) *checks.Change {
+func (c *change) record(l *landing) *checks.Change {
+	offered := l.sent[len(l.sent)-1]
 	queued := &checks.Change{
-		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: recordedSubject(b.offered),
+		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: recordedSubject(offered),
 		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options,
-		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: b.offered.Tree, Compared: true,
+		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: offered.Tree, Compared: true,
 	}
-	for _, pushed := range b.todo {
+	for _, pushed := range l.todo {
 		queued.Commits = append(queued.Commits, pushed.id)
 	}
 	return queued

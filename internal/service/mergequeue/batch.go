@@ -40,10 +40,8 @@ type batch struct {
 	steps []push.Step
 	// undone has, for each step, the parts of its squash for which that does not stand.
 	undone [][]object.ID
-	// todo are the pushed commits that the last change had yet to land.
-	todo []commit
-	// offered is the tip of the last change that was tried, even if it added nothing.
-	offered commit
+	// tried is the last change to have been sorted, even if it then conflicted or added nothing.
+	tried *landing
 }
 
 func (b *batch) isFull() bool { return b.madeBytes >= maxMadeBytes || b.bringsCopy }

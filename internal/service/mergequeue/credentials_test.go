@@ -31,7 +31,7 @@ func TestAChangeEndsWithItsKeyOnlyWhileItsTokenLasts(t *testing.T) {
 			tip := s.git.Commit(files{"b": "b"}, s.first)
 			req := s.request(tip)
 			req.Recheck, req.Credential.Signer, req.Credential.Expires = s.Reach, signer, time.Now().Add(c.left).Unix()
-			s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+			s.must(s.lander.Land(t.Context(), req, Terms{}, func() {}).Err)
 			s.test()
 			s.lander.config.ConfirmSigner = func(_ context.Context, asked auth.Signer) error {
 				return map[auth.Signer]error{signer: c.answer}[asked]
@@ -64,7 +64,7 @@ func TestAChangeEndsWithTheKeysThatMintedItsToken(t *testing.T) {
 		tip := s.git.Commit(files{"b": "b"}, s.first)
 		req := s.request(tip)
 		req.Recheck, req.Credential.Minted = s.Reach, task.Minted
-		s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+		s.must(s.lander.Land(t.Context(), req, Terms{}, func() {}).Err)
 		s.test()
 		s.lander.config.Store.Keys = present.Keys
 		s.settle()
@@ -80,7 +80,7 @@ func TestAChangeThatSeveralHavePushedEndsOnlyWithTheLastOfTheirCredentials(t *te
 		for _, created := range []int64{1, 2, 2, last} {
 			req := s.request(tip)
 			req.Recheck, req.Pusher, req.Credential.Created = s.Reach, fmt.Sprint("token", created), created
-			s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+			s.must(s.lander.Land(t.Context(), req, Terms{}, func() {}).Err)
 		}
 		s.test()
 		s.drain()
@@ -96,7 +96,7 @@ func TestARestoreKeepsTheSoundCredentialsOfAChangeThatSeveralHavePushed(t *testi
 	for created, name := range []string{"sound", "revoked"} {
 		req := s.request(tip)
 		req.Recheck, req.Pusher, req.Credential.Created, req.Credential.Signer.Issuer = s.Reach, name, int64(created), name
-		s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+		s.must(s.lander.Land(t.Context(), req, Terms{}, func() {}).Err)
 	}
 	s.settle()
 	if left := s.change(tip).Seconders; len(left) != 1 {

@@ -311,7 +311,7 @@ func compareLandings(t *testing.T, stock *gittest.Repo, seed uint64) (outcomes [
 		name := fmt.Sprint("style", style)
 		s.Push("refs/heads/"+name, branch, nil)
 		req := s.Request("refs/for/"+name, object.ID{}, change, a.git.Pack(change, trunk))
-		err := s.lander.Land(t.Context(), req, style, func() {}).Err
+		err := s.lander.Land(t.Context(), req, Terms{Style: style}, func() {}).Err
 		got, want := s.logOf("refs/heads/" + name)[0].Tree.String(), stockLanding(stock, style, branch.String(), change.String())
 		switch {
 		case err == nil && got == want:

@@ -84,7 +84,7 @@ func TestTheChangesOfADeletedBranchAreDropped(t *testing.T) {
 	for _, tip := range tips {
 		req := s.request(tip)
 		req.Recheck, req.Commands[0].Ref = s.Reach, "refs/for/release"
-		s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+		s.must(s.lander.Land(t.Context(), req, Terms{}, func() {}).Err)
 	}
 	s.report(tips[0], "ci", checks.Success)
 	s.Push(release, object.ID{}, nil)
@@ -213,7 +213,7 @@ func TestManyLongReasonsHoldUpNoOtherChange(t *testing.T) {
 		}
 		req := s.request(s.git.Commit(rival, s.first))
 		req.Recheck, req.Options = s.Reach, "ci.note="+strings.Repeat("&", 1000)
-		s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+		s.must(s.lander.Land(t.Context(), req, Terms{}, func() {}).Err)
 	}
 	sound := s.propose(files{"b": "b"})
 	s.force(s.git.Commit(first, s.first))

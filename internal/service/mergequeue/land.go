@@ -23,6 +23,7 @@
 // A branch that requires checks has a durable queue instead, which merges in the same way.
 //
 //	admit.go      store a change
+//	revise.go     have it replace its earlier versions
 //	schedule.go   decide what to test, land and drop
 //	tend.go       read a queue, and do as was decided
 //	judge.go      end the changes that may wait no longer
@@ -155,10 +156,10 @@ func New(config Config) *Lander {
 // work on this node is over, and only the wait is left.
 //
 // If the branch requires checks, Land returns once the change is Queued.
-func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checked func()) push.Result {
+func (l *Lander) Land(ctx context.Context, req push.Request, terms Terms, checked func()) push.Result {
 	start := time.Now()
 	target, _ := Target(req.Commands[0].Ref)
-	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
+	c := &change{repo: req.Repo, ref: target, style: terms.Style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
 	c.onto = req.Commands[0].Old
 	c.caller, c.issued, c.limited = budget.CallerOf(ctx), req.Credential.Created, req.Quota != nil
 	c.minted, c.options = req.Credential.Minted, req.Options
@@ -169,7 +170,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
 		defer cancel()
 		if c.checked = len(c.repo.RuleFor(target).Checks) > 0; c.checked {
-			result = l.admit(ctx, req, c)
+			result = l.admit(ctx, req, terms, c)
 		} else {
 			result = l.send(ctx, c)
 		}

@@ -46,7 +46,7 @@ func (s *site) request(tip object.ID) push.Request {
 }
 
 func (s *site) try(tip object.ID, style Style) push.Result {
-	return s.lander.Land(context.Background(), s.request(tip), style, func() {})
+	return s.lander.Land(context.Background(), s.request(tip), Terms{Style: style}, func() {})
 }
 
 func (s *site) land(tip object.ID, style Style) object.ID {
@@ -105,7 +105,7 @@ func TestAChangeWhoseUploadOutlastsTrunksPacksLands(t *testing.T) {
 		s.Packs.Delete(t.Context(), trunk.Locations()...)
 	}
 	req.Pack, req.Upload = nil, io.MultiReader(stall(reclaim), bytes.NewReader(req.Pack))
-	if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+	if err := s.lander.Land(t.Context(), req, Terms{}, func() {}).Err; err != nil {
 		t.Fatal(err)
 	}
 	s.want(2, files{"a": "a", "b": "b"})
@@ -123,7 +123,7 @@ func TestStaleChangesAllLandInFewSwaps(t *testing.T) {
 	var clients sync.WaitGroup
 	for _, req := range requests {
 		clients.Go(func() {
-			if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+			if err := s.lander.Land(t.Context(), req, Terms{}, func() {}).Err; err != nil {
 				t.Error(err)
 			}
 		})
@@ -304,7 +304,7 @@ func TestALandingIsRememberedWhenItsBranchIsCopiedToANewLine(t *testing.T) {
 	change := s.git.Commit(files{"c": "1"}, s.first)
 	send := func() push.Result {
 		req := s.Request("refs/for/topic", object.ID{}, change, s.git.Pack(change, s.first))
-		return s.lander.Land(t.Context(), req, Rebase, func() {})
+		return s.lander.Land(t.Context(), req, Terms{}, func() {})
 	}
 	landed := send().New
 	for _, content := range []string{"to be amended", "amended"} {
@@ -325,7 +325,7 @@ func TestAChangeLandsOnABranchThatBorrowsItsParentWithoutReachingIt(t *testing.T
 	s.Push("refs/heads/topic", topic, nil)
 	change := s.git.Commit(files{"d": "1"}, aside)
 	req := s.Request("refs/for/topic", object.ID{}, change, s.git.Pack(change, both))
-	if err := s.lander.Land(t.Context(), req, Merge, func() {}).Err; err != nil {
+	if err := s.lander.Land(t.Context(), req, Terms{Style: Merge}, func() {}).Err; err != nil {
 		t.Fatal(err)
 	}
 	if got := s.logOf("refs/heads/topic")[0].Tree; got != s.git.Tree(files{"a": "0", "b": "1", "c": "1", "d": "1"}) {
@@ -399,7 +399,7 @@ func TestAChangeWhoseBaseIsForcedAwayWhileItWaitsIsToldSo(t *testing.T) {
 func (s *site) landOn(branch string, tip object.ID, style Style) push.Result {
 	s.t.Helper()
 	req := s.Request("refs/for/"+branch, object.ID{}, tip, s.git.Pack(tip, s.first))
-	result := s.lander.Land(s.t.Context(), req, style, func() {})
+	result := s.lander.Land(s.t.Context(), req, Terms{Style: style}, func() {})
 	if result.Err != nil {
 		s.t.Fatal(result.Err)
 	}
@@ -621,7 +621,7 @@ func TestAChangeThatNamesATipLandsOnNoOther(t *testing.T) {
 	}{{c, s.first, push.Stale}, {b, s.first, ""}, {c, b, ""}} {
 		req := s.request(step.tip)
 		req.Commands[0].Old = step.onto
-		if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; !isVerdict(err) || push.ReasonOf(err) != step.want {
+		if err := s.lander.Land(t.Context(), req, Terms{}, func() {}).Err; !isVerdict(err) || push.ReasonOf(err) != step.want {
 			t.Errorf("%+v ended in %v", step, err)
 		}
 	}
@@ -677,7 +677,7 @@ func (s *site) copyTo(branch string, tip object.ID, style Style) object.ID {
 	req := s.Request("refs/for/"+branch, object.ID{}, tip, nil)
 	req.Nearby = func(context.Context) []string { return []string{"refs/heads/fix", "refs/heads/one", "refs/heads/two"} }
 	req.Recheck = func(context.Context, int64) (*cluster.State, error) { return s.State(), nil }
-	result := s.lander.Land(s.t.Context(), req, style, func() {})
+	result := s.lander.Land(s.t.Context(), req, Terms{Style: style}, func() {})
 	if result.Err != nil {
 		s.t.Fatal(result.Err)
 	}

@@ -49,7 +49,7 @@ func TestAQueueLandsNothingForAMintedTokenThatWasRevokedAlone(t *testing.T) {
 	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Policy: &laggard{state: s.State()}})
 	request := s.request(s.git.Commit(files{"b": "1"}, s.first))
 	request.Credential.Minted = "root.child" // This catalog has a record under every ID, and so a revocation under that one.
-	if result := s.lander.Land(t.Context(), request, Rebase, func() {}); push.ReasonOf(result.Err) != push.Policy {
+	if result := s.lander.Land(t.Context(), request, Terms{}, func() {}); push.ReasonOf(result.Err) != push.Policy {
 		t.Errorf("the change ended in %v", result.Err)
 	}
 }

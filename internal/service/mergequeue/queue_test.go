@@ -70,7 +70,7 @@ func (s *site) togetherThrough(refs refstore.Store, requests ...push.Request) []
 		req.Pusher, req.User = fmt.Sprint(i-1), "u"
 		ctx, spending := budget.Start(s.t.Context(), budget.Request{Caller: admit.Caller{Credential: req.Pusher}, Limits: budget.Push})
 		defer spending.End()
-		clients.Go(func() { results[i] = s.lander.Land(ctx, req, Rebase, func() {}) })
+		clients.Go(func() { results[i] = s.lander.Land(ctx, req, Terms{}, func() {}) })
 		for s.awaitQueued(i + 1); !gate.reached.Load(); {
 			time.Sleep(time.Millisecond)
 		}
@@ -195,9 +195,9 @@ func TestAnExponentialMergeIsRefusedAndTheRestOfItsBatchLands(t *testing.T) {
 func TestACredentialsSecondBombNeverEntersTheQueue(t *testing.T) {
 	shrink(t)
 	s, bomb := armed(t)
-	s.lander.Land(t.Context(), bomb, Rebase, func() {})
+	s.lander.Land(t.Context(), bomb, Terms{}, func() {})
 	s.lander.queues.changes = 2 * maxQueuedChanges
-	if err := s.lander.Land(t.Context(), bomb, Rebase, func() {}).Err; !errors.Is(err, errTooCostly) {
+	if err := s.lander.Land(t.Context(), bomb, Terms{}, func() {}).Err; !errors.Is(err, errTooCostly) {
 		t.Errorf("got %v", err)
 	}
 	s.lander.queues.changes = 0
@@ -212,7 +212,7 @@ func TestAMergeThatRunsOutOfTimeIsToBeTriedAgain(t *testing.T) {
 	slow.Recheck = func(context.Context, int64) (*cluster.State, error) { return s.State(), nil }
 	for _, required := range [][]cluster.Check{nil, {{Name: "ci"}}} {
 		s.Repo.Rules[0].Checks = required
-		if err := s.lander.Land(t.Context(), slow, Rebase, func() {}).Err; push.ReasonOf(err) != push.Busy {
+		if err := s.lander.Land(t.Context(), slow, Terms{}, func() {}).Err; push.ReasonOf(err) != push.Busy {
 			t.Errorf("with the checks %v it got %v", required, err)
 		}
 	}
@@ -225,7 +225,7 @@ func TestAMergeEndsWhenItsSenderLeaves(t *testing.T) {
 	s, bomb := armed(t)
 	ctx, leave := context.WithCancel(t.Context())
 	var client sync.WaitGroup
-	client.Go(func() { s.lander.Land(ctx, bomb, Rebase, func() {}) })
+	client.Go(func() { s.lander.Land(ctx, bomb, Terms{}, func() {}) })
 	s.awaitQueued(1)
 	time.Sleep(20 * time.Millisecond) // as a rule, time for the merge to start
 	leave()
@@ -383,7 +383,7 @@ func TestABatchThatKeepsLosingItsRaceShrinksUntilItWins(t *testing.T) {
 	other, rivals := s.lander, requests[changes:]
 	results := s.togetherThrough(raced{s.Refs, func(next *refdb.Record) {
 		if next.Line.Len() > s.Record(pushtest.Trunk).Line.Len()+2 && len(rivals) > 0 {
-			other.Land(t.Context(), rivals[0], Rebase, func() {})
+			other.Land(t.Context(), rivals[0], Terms{}, func() {})
 			rivals = rivals[1:]
 		}
 	}}, slices.Clip(requests[:changes])...)
@@ -410,7 +410,7 @@ func TestABatchDoesNotStaySmallIfThatDoesNotHelp(t *testing.T) {
 		results := s.togetherThrough(raced{s.Refs, func(*refdb.Record) {
 			time.Sleep(time.Millisecond)
 			if swaps%(lossesPerWin+1) != 0 && swaps < mostSwaps {
-				other.Land(t.Context(), rivals[swaps], Rebase, func() {})
+				other.Land(t.Context(), rivals[swaps], Terms{}, func() {})
 			}
 			swaps++
 		}}, slices.Clip(requests[:changes])...)

@@ -58,7 +58,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	l := &landing{batch: b, tip: b.tip, checked: c.checked, mustCopy: c.mustCopy, became: map[object.ID]object.ID{}}
 	done, err := l.sort(ctx, c)
 	if err == nil {
-		b.offered = l.sent[len(l.sent)-1]
+		b.tried = l
 		err = l.findOriginals(ctx)
 	}
 	if err == nil {
@@ -90,7 +90,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 		return before, before, err
 	}
 
-	b.tip, b.commits, b.todo = l.tip, append(b.commits, l.commits...), l.todo
+	b.tip, b.commits = l.tip, append(b.commits, l.commits...)
 	b.steps = append(b.steps, push.Step{Tip: l.tip, Pusher: c.pusher, User: c.user})
 	b.undone = append(b.undone, l.undone)
 	for _, pushed := range l.todo {

@@ -1,11 +1,5 @@
 package mergequeue
 
-import (
-	"slices"
-
-	"coppice.dev/coppice/internal/service/push"
-)
-
 // Style is the form in which a change lands.
 type Style byte
 
@@ -27,16 +21,3 @@ const (
 
 // Option returns the push option that asks for the style, if it takes one.
 func (s Style) Option() string { return map[Style]string{Merge: OptionMerge, Squash: OptionSquash}[s] }
-
-// StyleOf returns the style that a push's options ask for.
-func StyleOf(options []string) (Style, error) {
-	switch merge, squash := slices.Contains(options, OptionMerge), slices.Contains(options, OptionSquash); {
-	case merge && squash:
-		return 0, &push.Refusal{Reason: push.Policy, Message: "give -o merge or -o squash, and not both"}
-	case merge:
-		return Merge, nil
-	case squash:
-		return Squash, nil
-	}
-	return Rebase, nil
-}

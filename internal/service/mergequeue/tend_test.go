@@ -59,7 +59,7 @@ func (s *checkedSite) Credential(id string) *auth.Credential {
 func (s *checkedSite) offer(l *Lander, tip object.ID, style Style) push.Result {
 	req := s.request(tip)
 	req.Recheck = s.Reach
-	return l.Land(s.t.Context(), req, style, func() {})
+	return l.Land(s.t.Context(), req, Terms{Style: style}, func() {})
 }
 
 func (s *checkedSite) enqueue(tip object.ID, style Style) object.ID {

@@ -43,7 +43,7 @@ func TestABranchThatEditedItsCopyOfAFixConflictsAsInGit(t *testing.T) {
 		s.Push("refs/heads/fix", edited, s.git.Pack(edited, s.first))
 		req := s.Request("refs/for/main", object.ID{}, s.copyTo("one", edited, Rebase), nil)
 		req.Nearby = func(context.Context) []string { return []string{"refs/heads/one"} }
-		if err := s.lander.Land(t.Context(), req, Merge, func() {}).Err; push.ReasonOf(err) != push.Conflict {
+		if err := s.lander.Land(t.Context(), req, Terms{Style: Merge}, func() {}).Err; push.ReasonOf(err) != push.Conflict {
 			t.Errorf("after %v on trunk, the merge ended in %v", onTrunk, err)
 		}
 	}

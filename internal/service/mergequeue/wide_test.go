@@ -29,7 +29,7 @@ func TestLandingsInAWideFolderLeaveItsLastVersionAtHand(t *testing.T) {
 		added = append(added, entry(i)...)
 		req := s.request(s.git.CommitTree(s.git.Add(object.TypeTree, slices.Concat(entry(i), wide), blob), s.first))
 		landings.Go(func() {
-			if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+			if err := s.lander.Land(t.Context(), req, Terms{}, func() {}).Err; err != nil {
 				t.Error(err)
 			}
 		})
@@ -61,7 +61,7 @@ func TestAWideTreeThatIsSentWholeIsStoredAsADelta(t *testing.T) {
 	tree := commit.Tree
 	req := s.request(tip)
 	req.Pack = s.git.PackOf(tip, tree)
-	if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+	if err := s.lander.Land(t.Context(), req, Terms{}, func() {}).Err; err != nil {
 		t.Fatal(err)
 	}
 	trunk := s.Store.NewReader(s.Repo).Open(s.Record(pushtest.Trunk).Line)

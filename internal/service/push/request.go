@@ -131,6 +131,8 @@ type Result struct {
 	Old, New object.ID
 	// Queued is set if nothing has landed yet, and the change waits for checks. It is the ref that keeps New meanwhile.
 	Queued string
+	// Note is lines for the pusher, on what else the merge queue did.
+	Note string
 	// Err is a *Refusal if the change is at fault, and wraps refstore.ErrUnknown if it may have been
 	// applied. Any other error is a failure of the server, which changed nothing.
 	Err error

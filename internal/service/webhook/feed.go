@@ -141,6 +141,9 @@ func queueEvents(happened []checks.Event, c *checks.Change, at time.Time) (event
 			change["landed_as"] = c.Became
 		case checks.EventDropped:
 			change["reason"], change["message"] = c.Reason, c.Message
+			if !c.ReplacedBy.IsZero() {
+				change["replaced_by"] = c.ReplacedBy
+			}
 		case checks.EventCandidate:
 			if c.Place > 0 {
 				continue
