@@ -102,6 +102,8 @@ type State struct {
 	// may have been undone. MarkersRestored is what Recovered was when every directory last had its marker.
 	Recovered       Epoch `json:",omitempty"`
 	MarkersRestored Epoch `json:",omitempty"`
+	// NamesLost is when some callers' names may last have been lost, as in a recovery.
+	NamesLost time.Time `json:",omitzero"`
 	// Clashes are the first few that a recovery has left, and that only an operator can part.
 	Clashes []Clash `json:",omitempty"`
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 )
 
@@ -13,7 +14,7 @@ func (c *Catalog) NoteRecovery(ctx context.Context, id cluster.ShardID, recovery
 	epoch, err := c.AdvanceEpoch(ctx)
 	if err == nil {
 		err = c.Update(ctx, func(s *cluster.State) error {
-			s.Recovered = max(s.Recovered, epoch)
+			s.Recovered, s.NamesLost = max(s.Recovered, epoch), clock.Now()
 			s.BeginRedundancyCheck()
 			if shard, ok := s.Shards[id]; ok {
 				shard.RecoveryEpoch = recoveryEpoch
@@ -26,6 +27,11 @@ func (c *Catalog) NoteRecovery(ctx context.Context, id cluster.ShardID, recovery
 		err = c.Sync(ctx)
 	}
 	return c.State(), err
+}
+
+// NoteNamesLost records that some callers' names may be gone, so that gateways tell them.
+func (c *Catalog) NoteNamesLost(ctx context.Context) error {
+	return c.Update(ctx, func(s *cluster.State) error { s.NamesLost = clock.Now(); return nil })
 }
 
 // NoteLoss records how many slots a recovered shard has found lost, and reports whether it may serve without them.

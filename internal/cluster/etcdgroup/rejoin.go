@@ -133,6 +133,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	}
 	leaderless := verdict.Step == Start || verdict.Step == StartOnTrust
 	if leaderless && err == nil {
+		how.onTrust = verdict.Jump > 0
 		err = m.noteRestart(ctx, reports, verdict.Jump)
 	}
 	if verdict.Jump > 0 && err == nil {

@@ -36,6 +36,8 @@ type Report struct {
 	Stopping bool `json:",omitempty"`
 	// Unfit members have a failed disk or can call no other voter, and should not be given the lead either.
 	Unfit bool `json:",omitempty"`
+	// Filling members have yet to be sure of what their user keeps beside the log (filling.go).
+	Filling bool `json:",omitempty"`
 	// HasServed means that the member has served from this disk since its node started.
 	HasServed bool `json:",omitempty"`
 	Progress
@@ -179,7 +181,7 @@ func (s Reports) plan() (known Plan) {
 func (s Reports) Matches(plan Plan) bool {
 	members := s[s.Leader()].Members
 	return len(members) == len(plan.Peers) && !slices.ContainsFunc(members, func(member MemberInfo) bool {
-		return member.Learner || !plan.has(member.Addr) || s[member.Addr].Phase != Serving
+		return member.Learner || !plan.has(member.Addr) || s[member.Addr].Phase != Serving || s[member.Addr].Filling
 	})
 }
 

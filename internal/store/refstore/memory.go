@@ -31,6 +31,8 @@ type Memory struct {
 	version   Version
 	entries   map[Key]Entry
 	counts    Counts
+	names     map[Caller]map[string]int64
+	stamp     int64
 
 	// history is the last of all the changes, and changed is closed at the next.
 	history []Change
@@ -49,11 +51,13 @@ type Counts struct {
 	Listed, Changes int
 	// Labelled is the number of queries for labels, and Searches that of queries for roots.
 	Labelled, Searches int
+	// Remembers and Recalls are the calls about callers' names.
+	Remembers, Recalls int
 }
 
 // NewMemory returns an empty store in epoch 1.
 func NewMemory() *Memory {
-	return &Memory{epoch: 1, entries: map[Key]Entry{}, changed: make(chan struct{})}
+	return &Memory{epoch: 1, entries: map[Key]Entry{}, names: map[Caller]map[string]int64{}, changed: make(chan struct{})}
 }
 
 // Counts returns the calls made so far.

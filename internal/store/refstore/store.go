@@ -22,6 +22,7 @@ import (
 // Store is the ref records of a whole cluster.
 type Store interface {
 	Feed
+	Names
 
 	// Epoch is the highest epoch this node has heard of, from the catalog group or from any watermark.
 	Epoch() cluster.Epoch

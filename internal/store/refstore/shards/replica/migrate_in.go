@@ -43,15 +43,17 @@ func (r *replica) receive(ctx context.Context, t proto.Transfer) error {
 
 // currentMigration returns the migration that is bringing slots here, if there is one.
 func (r *replica) currentMigration() (m *migration, err error) {
-	err = r.withSnapshot(brief, 0, func(v snapshot) error {
-		stored, rev, err := v.get(proto.MigrationKey)
-		if rev != 0 {
-			if m, err = decodeMigration(stored); err == nil {
-				m.stored = rev
-			}
+	err = r.withSnapshot(brief, 0, func(v snapshot) (err error) { m, err = v.migration(); return err })
+	return m, err
+}
+
+func (v snapshot) migration() (m *migration, _ error) {
+	stored, rev, err := v.get(proto.MigrationKey)
+	if rev != 0 {
+		if m, err = decodeMigration(stored); err == nil {
+			m.stored = rev
 		}
-		return err
-	})
+	}
 	return m, err
 }
 
@@ -71,7 +73,9 @@ func (r *replica) advanceMigration(ctx context.Context) (bool, error) {
 	case phaseFlip:
 		err = r.flip(ctx, m, source)
 	case phaseRelease:
-		err = r.conclude(ctx, m, (*tableEdit).dropMigration)
+		if err = r.bringNames(ctx, m); err == nil {
+			err = r.conclude(ctx, m, (*tableEdit).dropMigration)
+		}
 	default:
 		err = proto.ErrNewerFormat
 	}

@@ -102,14 +102,16 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Respon
 	if err != nil {
 		return err
 	}
-	var taken cluster.SlotSet
+	var taken, lackNames cluster.SlotSet
 	err = r.withFreshSnapshot(ctx, brief, func(v snapshot) error {
 		for slot, generation := range t.Slots {
 			if v.table.Slots[slot].Generation > generation {
 				taken.Add(slot)
 			}
 		}
-		return nil
+		m, err := v.migration()
+		lackNames = m.arrived()
+		return err
 	})
 	maps.DeleteFunc(t.Slots, func(slot cluster.Slot, _ uint32) bool { return taken.Has(slot) })
 	if err == nil && len(t.Slots) > 0 {
@@ -118,7 +120,7 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Respon
 	if err != nil || !r.awaitEveryMember(ctx) {
 		taken = cluster.SlotSet{}
 	}
-	out.SetBody(proto.SlotSetFields(&taken))
+	out.SetBody(proto.SlotSetFields(new(taken.Without(lackNames))))
 	return err
 }
 

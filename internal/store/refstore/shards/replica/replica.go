@@ -15,6 +15,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -65,6 +66,11 @@ type replica struct {
 	pins     pins
 	// wake tells the tasks that there may be work.
 	wake chan struct{}
+	// names outlives the replica. nameWrites wait for a majority, and lateNames for the other members.
+	names                 *nameTable
+	nameWrites, lateNames batch.Batcher[*nameWrite]
+	nameTiming            rpc.Timing
+	refs                  refstore.Store
 	// feeds are by their consumers' names.
 	feeds map[string]*feed
 }
@@ -82,6 +88,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.brimBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
+	r.refs, r.nameWrites, r.lateNames = server.Refs, newNameBatcher(r.commitNames), newNameBatcher(r.sendLateNames)
 	r.commits = batch.Batcher[*proposal]{
 		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,
 		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
@@ -104,6 +111,7 @@ func (r *replica) run(ctx context.Context) {
 	background.Go(func() { r.trackLeader(ctx) })
 	background.Go(func() { r.keepUp(ctx) })
 	background.Go(func() { r.keepTables(ctx) })
+	background.Go(func() { r.keepNames(ctx) })
 	r.awaitEnd(ctx)
 	cancel()
 	background.Wait()

@@ -1,0 +1,93 @@
+package refstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Names keeps, for each caller, a set of names of refs. It is written far more often than the refs are, so it takes no part in their
+// log, and has no transactions.
+//
+// A name that was acknowledged is returned by every later read, until it is forgotten. One that was forgotten may come back. A
+// user's names lie in one slot, or in its partner if they were written while the first slot's shard was down.
+type Names interface {
+	// Remember makes some refs, the latest first, the latest of a caller's names. It returns how many the caller then has in the slot
+	// that took them, and does nothing but return ErrNamesFull if that would be over most. It needs only one of the two shards.
+	Remember(ctx context.Context, who Caller, refs []string, most int) (held int, _ error)
+
+	// Recall returns the names that a user has under any credential. It needs both shards, unless the query is Partial.
+	Recall(ctx context.Context, q NameQuery) (Recalled, error)
+
+	// Forget drops some of the names that Recall gave, unless they have been remembered again since.
+	Forget(ctx context.Context, names []Name) error
+
+	// NamesAfter returns the next few of a repository's names, for a backup, and none at the end. The first follow a Name that has
+	// only its repository.
+	NamesAfter(ctx context.Context, last Name) ([]Name, error)
+
+	// LoadNames adds some names with the stamps that they have, whatever their slots and however many their callers have.
+	LoadNames(ctx context.Context, names []Name) error
+}
+
+// ErrNamesFull means that a caller has as many names as it may.
+var ErrNamesFull = errors.New("the caller has too many names")
+
+// Caller is whose names they are. Neither text has a NUL.
+type Caller struct {
+	Repo             cluster.RepoID
+	User, Credential string
+}
+
+// Slots returns the two slots of the caller's user. They are part of the stored format.
+func (c Caller) Slots() [2]cluster.Slot {
+	slot := Key{Repo: c.Repo, Name: c.User}.Slot()
+	return [...]cluster.Slot{slot, slot.Partner()}
+}
+
+// Name is one member of a caller's set.
+type Name struct {
+	Caller
+	Ref  string
+	Slot cluster.Slot
+	// Stamp rises each time that the name is remembered, and orders the caller's names in a slot. It is about the time, in microseconds.
+	Stamp int64
+}
+
+// LatestName sorts names, the latest first.
+func LatestName(a, b Name) int {
+	return cmp.Or(cmp.Compare(b.Stamp, a.Stamp), cmp.Compare(a.Ref, b.Ref))
+}
+
+// NameQuery asks for the latest of a user's names. Its limits apply to each slot.
+type NameQuery struct {
+	Caller
+	// Own limits those of the caller's credential. The user's other credentials share Others fairly.
+	Own, Others int
+	// Partial does without a shard that is down.
+	Partial bool
+}
+
+// Recalled answers a NameQuery.
+type Recalled struct {
+	// Names are in the order of LatestName. A ref may come once for each credential and slot.
+	Names []Name
+	// Crowded says that some names of the other credentials were left out.
+	Crowded bool
+}
+
+// MaxCredentials is how many of a user's other credentials a read considers (I7).
+const MaxCredentials = 256
+
+// FairShare returns the most that each of some sorted counts may keep, if together they may keep a total.
+func FairShare(counts []int, total int) int {
+	for i, count := range counts {
+		if share := total / (len(counts) - i); count > share {
+			return share
+		}
+		total -= count
+	}
+	return total + counts[len(counts)-1]
+}
