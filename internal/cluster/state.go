@@ -24,9 +24,6 @@ type Slot uint16
 // Slots is the number of slots in every cluster.
 const Slots = 1024
 
-// Partner returns the slot in which to keep what a slot cannot take while its shard is down. Balancing puts the two on different shards.
-func (s Slot) Partner() Slot { return s ^ (Slots / 2) }
-
 // Epoch is a slowly rising number, and the one fence (I5). Only the catalog group advances it, so
 // whoever knows epoch e+1 learned it after everything that preceded that advance.
 type Epoch uint64

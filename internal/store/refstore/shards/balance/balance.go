@@ -116,46 +116,16 @@ func nextTransfers(all map[cluster.ShardID]*proto.Table, active []cluster.ShardI
 	}
 	slices.SortStableFunc(ids, func(a, b cluster.ShardID) int { return surplus(b) - surplus(a) })
 	for i := range min(len(ids)/2, maxMigrations) {
-		from, to := ids[i], ids[len(ids)-1-i]
-		if count := min(surplus(from), -surplus(to), migrationSlots); count > 0 {
-			transfers = append(transfers, choose(all, from, to, count))
+		t := proto.Transfer{From: ids[i], To: ids[len(ids)-1-i], Slots: map[cluster.Slot]uint32{}}
+		count := min(surplus(t.From), -surplus(t.To), migrationSlots)
+		for slot, s := range all[t.From].Slots {
+			if s.State == proto.Owned && len(t.Slots) < count {
+				t.Slots[cluster.Slot(slot)] = s.Generation
+			}
 		}
-	}
-	// Once the slots are even, a shard that has two partners gives one away, and later steps even them out again.
-	for i := 0; len(transfers) == 0 && len(takers) > 1 && i < len(takers); i++ {
-		from, to := takers[i], takers[(i+1)%len(takers)]
-		if pairs := pairsIn(&all[from].Owned); pairs > 0 {
-			transfers = append(transfers, choose(all, from, to, min(pairs, migrationSlots)))
+		if count > 0 {
+			transfers = append(transfers, t)
 		}
 	}
 	return transfers
-}
-
-func pairsIn(slots *cluster.SlotSet) (pairs int) {
-	for slot := range slots.All {
-		if slot < slot.Partner() && slots.Has(slot.Partner()) {
-			pairs++
-		}
-	}
-	return pairs
-}
-
-// choose picks the slots of a transfer: first those that it parts from their partners, and last those that it joins to them.
-func choose(all map[cluster.ShardID]*proto.Table, from, to cluster.ShardID, count int) proto.Transfer {
-	t := proto.Transfer{From: from, To: to, Slots: map[cluster.Slot]uint32{}}
-	source, destination := all[from].Owned, all[to].Owned
-	for _, suits := range []func(cluster.Slot) bool{
-		func(slot cluster.Slot) bool { return source.Has(slot.Partner()) },
-		func(slot cluster.Slot) bool { return !destination.Has(slot.Partner()) },
-		func(cluster.Slot) bool { return true },
-	} {
-		for slot := range source.All {
-			if len(t.Slots) < count && suits(slot) {
-				t.Slots[slot] = all[from].Slots[slot].Generation
-				source.Remove(slot)
-				destination.Add(slot)
-			}
-		}
-	}
-	return t
 }
