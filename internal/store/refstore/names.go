@@ -12,13 +12,13 @@ import (
 // log, and has no transactions.
 //
 // A name that was acknowledged is returned by every later read, until it is forgotten. One that was forgotten may come back. A
-// user's names lie in one slot, or in its partner if they were written while the first slot's shard was down.
+// user's names lie in its home slot, or in one of a few others if they were written while that slot's shard was down.
 type Names interface {
 	// Remember makes some refs, the latest first, the latest of a caller's names. It returns how many the caller then has in the slot
-	// that took them, and does nothing but return ErrNamesFull if that would be over most. It needs only one of the two shards.
+	// that took them, and does nothing but return ErrNamesFull if that would be over most. It needs only one of the user's slots.
 	Remember(ctx context.Context, who Caller, refs []string, most int) (held int, _ error)
 
-	// Recall returns the names that a user has under any credential. It needs both shards, unless the query is Partial.
+	// Recall returns the names that a user has under any credential. It needs all the user's slots, unless the query is Partial.
 	Recall(ctx context.Context, q NameQuery) (Recalled, error)
 
 	// Forget drops some of the names that Recall gave, unless they have been remembered again since.
@@ -35,16 +35,20 @@ type Names interface {
 // ErrNamesFull means that a caller has as many names as it may.
 var ErrNamesFull = errors.New("the caller has too many names")
 
-// Caller is whose names they are. Neither text has a NUL.
+// Caller is whose names they are. User is not empty, and neither text has a NUL.
 type Caller struct {
 	Repo             cluster.RepoID
 	User, Credential string
 }
 
-// Slots returns the two slots of the caller's user. They are part of the stored format.
-func (c Caller) Slots() [2]cluster.Slot {
-	slot := Key{Repo: c.Repo, Name: c.User}.Slot()
-	return [...]cluster.Slot{slot, slot.Partner()}
+// Slots returns those of the caller's user, its home first. They are part of the stored format. They are many, and evenly spread,
+// because shards that share their members go down together.
+func (c Caller) Slots() (slots [8]cluster.Slot) {
+	home := Key{Repo: c.Repo, Name: c.User}.Slot()
+	for i := range slots {
+		slots[i] = (home + cluster.Slot(i*cluster.Slots/len(slots))) % cluster.Slots
+	}
+	return slots
 }
 
 // Name is one member of a caller's set.
@@ -66,7 +70,7 @@ type NameQuery struct {
 	Caller
 	// Own limits those of the caller's credential. The user's other credentials share Others fairly.
 	Own, Others int
-	// Partial does without a shard that is down.
+	// Partial reads only the slot that would take a write now. That may lack names from an outage.
 	Partial bool
 }
 

@@ -29,6 +29,7 @@ type Client struct {
 	askedForFetch atomic.Pointer[time.Time]
 	relayTiming   rpc.Timing
 	gateways      cluster.Memo[[]cluster.Node]
+	handoffs      batch.Batcher[handoff]
 	aggregates    *otter.Cache[string, *aggregate]
 
 	// A query that can do without a shard shares no trip with those that wait for it.
@@ -45,6 +46,7 @@ func NewClient(calls conn.Caller, catalog cluster.Source) *Client {
 	pool := conn.NewPool(calls, catalog)
 	c := &Client{Pool: pool, Watcher: watch.NewWatcher(pool)}
 	c.routes.Store(&routes{state: new(cluster.State)})
+	c.handoffs = batch.Batcher[handoff]{MaxInFlight: 1, MaxWaiting: maxHandoffs, MaxWeight: readKeys, Start: batch.InBackground(c.handOff)}
 	c.aggregates = otter.Must(&otter.Options[string, *aggregate]{MaximumSize: maxAggregates})
 	c.labelCalls, c.partialLabelCalls = c.newLabelBatcher(), c.newLabelBatcher()
 	return c

@@ -10,42 +10,84 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
-	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// slotsWrittenAtOnce bounds the calls of one write of many users' names (I7).
-const slotsWrittenAtOnce = 64
+const (
+	// slotsWrittenAtOnce bounds the calls of one write of many users' names (I7).
+	slotsWrittenAtOnce = 64
+	// A node keeps so many names for their home slots, and each batch of them for so long (I7).
+	maxHandoffs, maxHandoffWait = 1 << 16, time.Hour
+)
 
 var errNamesUnsure = fmt.Errorf("%w: too few of its members have caught up with callers' names", refstore.ErrUnavailable)
 
-// Remember implements refstore.Names. It turns to the second slot as soon as the first one's shard is down.
+// Remember implements refstore.Names.
 func (c *Client) Remember(ctx context.Context, who refstore.Caller, refs []string, most int) (int, error) {
 	if len(refs) == 0 {
 		return 0, nil
 	}
-	write := func(ctx context.Context, slot cluster.Slot) (int, error) {
-		set, req := proto.SetKey(who, slot), proto.NamesRequest{Most: most}
+	reply, slot, err := c.askFirstUp(ctx, who, func(slot cluster.Slot) (req proto.NamesRequest) {
+		set := proto.SetKey(who, slot)
 		for _, ref := range slices.Backward(refs) {
 			req.Rows = append(req.Rows, proto.NameRow{Key: set + ref})
 		}
-		reply, err := c.askForNames(ctx, slot, &req, false)
-		return reply.Held, err
+		req.Most = most
+		return req
+	})
+	if err == nil && slot != who.Slots()[0] {
+		now := clock.Now().UnixMicro()
+		for i, ref := range refs {
+			c.handoffs.Add(handoff{Caller: who, Ref: ref, Stamp: now - int64(i)})
+		}
 	}
-	slots := who.Slots()
-	if c.shardOf(slots[0]) == c.shardOf(slots[1]) {
-		return write(ctx, slots[0])
+	return reply.Held, err
+}
+
+// handoff is a name that is safe in another slot, and waits for its home slot to be back. Partial reads look only there.
+type handoff refstore.Name
+
+func (handoff) Weight() int { return 1 }
+
+func (c *Client) handOff(waiting []handoff) {
+	names := make([]refstore.Name, len(waiting))
+	for i, h := range waiting {
+		names[i] = refstore.Name(h)
 	}
-	up, stop := c.whileUp(ctx, slots[0])
-	defer stop()
-	if held, err := write(up, slots[0]); !errors.Is(err, refstore.ErrUnavailable) || ctx.Err() != nil {
-		return held, err
+	for until := time.Now().Add(maxHandoffWait); c.LoadNames(context.Background(), names) != nil && time.Now().Before(until); {
+		time.Sleep(timeouts.Stall)
 	}
-	return write(ctx, slots[1])
+}
+
+// askFirstUp asks for a user's home slot, and for each of the others in turn while the shards of those before are down.
+func (c *Client) askFirstUp(
+	ctx context.Context, who refstore.Caller, request func(cluster.Slot) proto.NamesRequest,
+) (reply proto.NamesReply, slot cluster.Slot, err error) {
+	all, owners := who.Slots(), &c.currentRoutes().owners
+	for slots := all[:]; ; {
+		slot = slots[0]
+		slots = slices.DeleteFunc(slots, func(other cluster.Slot) bool { return owners[other] == owners[slot] })
+		req := request(slot)
+		req.Slots.Add(slot)
+		if len(slots) == 0 {
+			reply, err = c.askForNames(ctx, &req)
+			return reply, slot, err
+		}
+		up, stop := c.whileUp(ctx, slot)
+		reply, err = c.askForNames(up, &req)
+		stop()
+		if !errors.Is(err, refstore.ErrUnavailable) || ctx.Err() != nil {
+			return reply, slot, err
+		}
+		if at := slices.IndexFunc(slots, func(slot cluster.Slot) bool { return !c.Down(owners[slot]) }); at > 0 {
+			slots[0], slots[at] = slots[at], slots[0]
+		}
+	}
 }
 
 // whileUp returns a context that ends once the shard of a slot is down.
@@ -64,30 +106,39 @@ func (c *Client) whileUp(ctx context.Context, slot cluster.Slot) (context.Contex
 }
 
 // Recall implements refstore.Names.
-func (c *Client) Recall(ctx context.Context, q refstore.NameQuery) (refstore.Recalled, error) {
-	read := func(slot cluster.Slot) (proto.NamesReply, error) {
-		req := &proto.NamesRequest{Set: proto.SetKey(q.Caller, slot), Own: q.Own, Others: q.Others}
-		if !q.Partial {
-			return c.askForNames(ctx, slot, req, false)
+func (c *Client) Recall(ctx context.Context, q refstore.NameQuery) (found refstore.Recalled, err error) {
+	replies := make([]proto.NamesReply, 1)
+	if slots := q.Slots(); q.Partial {
+		replies[0], _, err = c.askFirstUp(ctx, q.Caller, func(cluster.Slot) proto.NamesRequest { return proto.NamesRequest{NameQuery: q} })
+	} else if replies, err = c.recallFrom(ctx, q, slots[:], true); errors.Is(err, errMoved) {
+		replies, err = c.recallFrom(ctx, q, slots[:], false)
+	}
+	for _, reply := range replies {
+		found.Crowded = found.Crowded || reply.Crowded
+		for _, row := range reply.Rows {
+			found.Names = append(found.Names, row.Name())
 		}
-		up, stop := c.whileUp(ctx, slot)
-		defer stop()
-		reply, _ := c.askForNames(up, slot, req, true)
-		return reply, ctx.Err()
-	}
-	slots := q.Slots()
-	reading := batch.Go(func() (proto.NamesReply, error) { return read(slots[1]) })
-	first, err := read(slots[0])
-	if err != nil {
-		return refstore.Recalled{}, err
-	}
-	second, err := reading.Wait(ctx)
-	found := refstore.Recalled{Crowded: first.Crowded || second.Crowded}
-	for _, row := range slices.Concat(first.Rows, second.Rows) {
-		found.Names = append(found.Names, row.Name())
 	}
 	slices.SortFunc(found.Names, refstore.LatestName)
 	return found, err
+}
+
+// recallFrom reads some slots, with a call for each, or for each shard if they are to go together.
+func (c *Client) recallFrom(ctx context.Context, q refstore.NameQuery, slots []cluster.Slot, together bool) ([]proto.NamesReply, error) {
+	var requests []proto.NamesRequest
+	places, owners := map[cluster.ShardID]int{}, &c.currentRoutes().owners
+	for _, slot := range slots {
+		if _, isAsked := places[owners[slot]]; !isAsked || !together {
+			places[owners[slot]], requests = len(requests), append(requests, proto.NamesRequest{NameQuery: q})
+		}
+		requests[places[owners[slot]]].Slots.Add(slot)
+	}
+	var asking errgroup.Group
+	replies := make([]proto.NamesReply, len(requests))
+	for i := range requests {
+		asking.Go(func() (err error) { replies[i], err = c.askForNames(ctx, &requests[i]); return err })
+	}
+	return replies, asking.Wait()
 }
 
 // Forget implements refstore.Names.
@@ -113,10 +164,9 @@ func (c *Client) writeRows(ctx context.Context, rows map[cluster.Slot][]proto.Na
 	var writing errgroup.Group
 	writing.SetLimit(slotsWrittenAtOnce)
 	for slot := range rows {
-		writing.Go(func() error {
-			_, err := c.askForNames(ctx, slot, &proto.NamesRequest{Rows: rows[slot]}, false)
-			return err
-		})
+		req := &proto.NamesRequest{Rows: rows[slot]}
+		req.Slots.Add(slot)
+		writing.Go(func() error { _, err := c.askForNames(ctx, req); return err })
 	}
 	return writing.Wait()
 }
@@ -129,7 +179,7 @@ func (c *Client) NamesAfter(ctx context.Context, last refstore.Name) (names []re
 		for req.Slots = (cluster.SlotSet{}); end < min(first+run, cluster.Slots) && owners[end] == owners[first]; end++ {
 			req.Slots.Add(end)
 		}
-		page, err := c.askForNames(ctx, first, &req, false)
+		page, err := c.askForNames(ctx, &req)
 		if errors.Is(err, errMoved) {
 			run = 1
 			continue
@@ -148,9 +198,10 @@ func (c *Client) NamesAfter(ctx context.Context, last refstore.Name) (names []re
 	return names, nil
 }
 
-// askForNames follows a slot that has moved, and waits for an exact answer unless any will do. It fails with errMoved if the request
+// askForNames follows a slot that has moved, and waits for an exact answer unless the query is Partial. It fails with errMoved if the request
 // is for several slots, which no longer lie together.
-func (c *Client) askForNames(ctx context.Context, slot cluster.Slot, req *proto.NamesRequest, anyWillDo bool) (proto.NamesReply, error) {
+func (c *Client) askForNames(ctx context.Context, req *proto.NamesRequest) (proto.NamesReply, error) {
+	slot := slices.Collect(req.Slots.All)[0]
 	ctx, cancel := timeouts.WithLimit(ctx, timeouts.ShardCall, func() time.Duration { return c.shardOf(slot).Patience() })
 	defer cancel()
 	body := message.Encode(req.Fields)
@@ -168,7 +219,7 @@ func (c *Client) askForNames(ctx context.Context, slot cluster.Slot, req *proto.
 			rest, outOfTime = backoff(try), errBetweenOwners
 		case reply.Verdict == proto.NamesFull:
 			return reply, refstore.ErrNamesFull
-		case reply.Verdict == proto.NamesExact || anyWillDo:
+		case reply.Verdict == proto.NamesExact || req.Partial:
 			return reply, nil
 		}
 		if !wait.For(ctx, rest) {

@@ -61,21 +61,21 @@ func (r *NameRow) fields(c *message.Codec) {
 	message.Bool(c, 3, &r.Removed)
 }
 
-// NamesRequest is a write if it has Rows, a read of a user's names if it has a Set, and otherwise a read of a page of all names.
+// NamesRequest is a write if it has Rows, a read of a user's names if it has a Caller, and otherwise a read of a page of all names.
 type NamesRequest struct {
-	// Rows are of one slot if they come from a client. Most bounds the set of those that have no stamp.
+	// Slots are those that the request is about.
+	Slots cluster.SlotSet
+
+	// Most bounds the set of the Rows that have no stamp.
 	Rows []NameRow
 	Most int
 
-	// Set is the SetKey of the caller. Own and Others are as in a refstore.NameQuery.
-	Set         string
-	Own, Others int
+	refstore.NameQuery
 
-	// A page has the names of some Slots whose keys have a Prefix, From a key on.
-	Slots        cluster.SlotSet
+	// A page has the names whose keys have a Prefix, From a key on.
 	Prefix, From string
 
-	// Leftovers asks for what the shard has of a slot, whether or not it still owns that.
+	// Leftovers asks for what the shard has of the slots, whether or not it owns them.
 	Leftovers bool
 	// Forwarded says that a follower has passed the request on.
 	Forwarded bool
@@ -83,34 +83,26 @@ type NamesRequest struct {
 
 // Fields is the message's schema.
 func (r *NamesRequest) Fields(c *message.Codec) {
-	message.List(c, 1, &r.Rows, (*NameRow).fields)
-	message.Int(c, 2, &r.Most)
-	message.Text(c, 3, &r.Set)
-	message.Int(c, 4, &r.Own)
-	message.Int(c, 5, &r.Others)
-	slotsField(c, 6, &r.Slots)
-	message.Text(c, 7, &r.Prefix)
-	message.Text(c, 8, &r.From)
-	message.Bool(c, 9, &r.Leftovers)
-	message.Bool(c, 10, &r.Forwarded)
+	slotsField(c, 1, &r.Slots)
+	message.List(c, 2, &r.Rows, (*NameRow).fields)
+	message.Int(c, 3, &r.Most)
+	message.Int(c, 4, &r.Repo)
+	message.Text(c, 5, &r.User)
+	message.Text(c, 6, &r.Credential)
+	message.Int(c, 7, &r.Own)
+	message.Int(c, 8, &r.Others)
+	message.Text(c, 9, &r.Prefix)
+	message.Text(c, 10, &r.From)
+	message.Bool(c, 11, &r.Leftovers)
+	message.Bool(c, 12, &r.Forwarded)
 }
 
-// Asked returns the slots that a client's request concerns.
-func (r *NamesRequest) Asked() (slots cluster.SlotSet) {
-	switch {
-	case len(r.Rows) > 0:
-		slots.Add(SlotOfName(r.Rows[0].Key))
-	case r.Set != "":
-		slots.Add(SlotOfName(r.Set))
-	default:
-		slots = r.Slots
-	}
-	return slots
-}
+// IsForPage reports whether the request is neither a write nor for one user.
+func (r *NamesRequest) IsForPage() bool { return len(r.Rows) == 0 && r.User == "" }
 
 // Sized returns a method as it suits the request's reply.
 func (r *NamesRequest) Sized(m Method) Method {
-	m.Bulk = r.Own > PageEntries || len(r.Rows) == 0 && r.Set == ""
+	m.Bulk = r.Own > PageEntries || r.IsForPage()
 	return m
 }
 

@@ -148,7 +148,7 @@ func (r *replica) replicateNames(ctx context.Context, writes []*nameWrite) error
 		return err
 	}
 	for _, w := range writes {
-		noteMoved(&w.reply, table, w.Asked())
+		noteMoved(&w.reply, table, w.Slots)
 	}
 	if len(all.Rows) == 0 {
 		return nil
@@ -204,13 +204,13 @@ func noteMoved(reply *proto.NamesReply, table *proto.Table, asked cluster.SlotSe
 
 func (r *replica) readNames(ctx context.Context, req *proto.NamesRequest) (reply proto.NamesReply, _ error) {
 	cl, table, m, err := r.claimSlots(ctx)
-	if err != nil || !req.Leftovers && noteMoved(&reply, table, req.Asked()) {
+	if err != nil || !req.Leftovers && noteMoved(&reply, table, req.Slots) {
 		return reply, err
 	}
 	var parts []proto.NamesReply
 	if req.Leftovers {
 		req.Slots = req.Slots.Without(table.With(proto.Elsewhere))
-	} else if arrived := m.arrived(); arrived.And(req.Asked()) != (cluster.SlotSet{}) { // Their names are still being copied.
+	} else if arrived := m.arrived(); arrived.And(req.Slots) != (cluster.SlotSet{}) { // Their names are still being copied.
 		part, err := r.sourceNames(ctx, m, *req)
 		if err != nil {
 			return reply, fmt.Errorf("%w: the shard that had the slot did not answer", proto.ErrNotNow)

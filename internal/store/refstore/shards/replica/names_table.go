@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -230,10 +231,13 @@ func (t *nameTable) read(req *proto.NamesRequest) (reply proto.NamesReply, _ err
 			return err
 		}
 		defer it.Close()
-		if req.Set != "" {
-			return readUser(it, req, &reply)
+		if req.IsForPage() {
+			return readPage(it, req, &reply)
 		}
-		return readPage(it, req, &reply)
+		for slot := range req.Slots.All {
+			err = cmp.Or(err, readUser(it, req, proto.SetKey(req.Caller, slot), &reply))
+		}
+		return err
 	})
 	return reply, err
 }
@@ -264,12 +268,12 @@ func readPage(it *pebble.Iterator, req *proto.NamesRequest, page *proto.NamesRep
 	})
 }
 
-func readUser(it *pebble.Iterator, req *proto.NamesRequest, found *proto.NamesReply) error {
-	user := proto.SetOf(strings.TrimSuffix(req.Set, "\x00"))
+func readUser(it *pebble.Iterator, req *proto.NamesRequest, own string, found *proto.NamesReply) error {
+	user := proto.SetOf(strings.TrimSuffix(own, "\x00"))
 	var others []string
 	var counts []int
 	err := scanNames(it, bySet+user, "", func(key string) bool {
-		if set := key[len(bySet):]; set != req.Set {
+		if set := key[len(bySet):]; set != own {
 			others, counts = append(others, set), append(counts, int(decodeNameSet(it.Value()).count))
 		}
 		return len(others) < refstore.MaxCredentials
@@ -285,11 +289,11 @@ func readUser(it *pebble.Iterator, req *proto.NamesRequest, found *proto.NamesRe
 			return most > 0
 		})
 	}
-	readLatest(req.Set, req.Own)
+	readLatest(own, req.Own)
 	if len(others) > 0 {
 		slices.Sort(counts)
 		share := refstore.FairShare(counts, req.Others)
-		found.Crowded = counts[len(counts)-1] > share || len(others) == refstore.MaxCredentials
+		found.Crowded = found.Crowded || counts[len(counts)-1] > share || len(others) == refstore.MaxCredentials
 		for _, set := range others {
 			readLatest(set, share)
 		}

@@ -199,8 +199,7 @@ func TestNamesMoveWithTheirSlotsWhileTheyAreWrittenAndRead(t *testing.T) {
 
 func TestADeadShardStopsNoNameButFailsAnExactRead(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 2, 1)
-	r.Balance(1, 2)
+	r := newRig(t, 3, 3, 1)
 	f := r.NewFixture()
 	ann := f.Caller("ann", "t")
 	f.Remember(ann, "before")
@@ -214,8 +213,13 @@ func TestADeadShardStopsNoNameButFailsAnExactRead(t *testing.T) {
 		t.Errorf("an exact read ends in %v", err)
 	}
 	r.Cut.Delete(first)
-	wantName(f, ann, "before")
-	wantName(f, ann, "during")
+	other := r.NewFixture()
+	wantName(other, ann, "before")
+	wantName(other, ann, "during")
+	grouptest.Await(t, "the name to be handed to its home slot", func() bool {
+		_, refs := other.Recall(refstore.NameQuery{Caller: ann, Own: 9, Partial: true})
+		return slices.Equal(refs, []string{"during", "before"})
+	})
 }
 
 func TestOnlyANewNameIsSyncedAndItOutlastsItsTable(t *testing.T) {
