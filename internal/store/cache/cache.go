@@ -18,6 +18,9 @@ type Key struct {
 	Name string
 }
 
+// TagEnd ends a hash tag. A repository's keys whose names begin with the same tag lie on one node, whatever their kinds.
+const TagEnd = "\x00tag\x00"
+
 // Entry is one member of a set. It replaces any other with the same Key and Member.
 type Entry struct {
 	Key    Key
@@ -31,7 +34,7 @@ type Entry struct {
 type Cache interface {
 	// Get returns each key's set, with the member that was written last first. The caller must not change the values.
 	Get(ctx context.Context, keys ...Key) [][]Entry
-	// Put returns once the entries are stored, or have taken longer than timeouts.Optional.
+	// Put returns once the entries are stored, or their node has fallen silent.
 	Put(ctx context.Context, entries ...Entry)
 	// Post is Put for entries that no one waits for. They may take a second to arrive, so as to share calls.
 	Post(entries ...Entry)

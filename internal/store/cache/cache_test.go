@@ -51,6 +51,17 @@ func TestASetAndANodeAreBounded(t *testing.T) {
 	}
 }
 
+func TestAGroupPushesOutOnlyItsOwnMembers(t *testing.T) {
+	m, served := cache.NewMemory(), cache.Key{Kind: cache.KindServed}
+	m.Post(cache.Entry{Key: served, Member: "ann 1"})
+	for i := range 100 {
+		m.Post(cache.Entry{Key: served, Member: fmt.Sprint("bob ", i)})
+	}
+	if set := m.Get(t.Context(), served)[0]; len(set) != 9 || set[0].Member != "bob 99" || set[8].Member != "ann 1" {
+		t.Errorf("the set is %q", text(set))
+	}
+}
+
 func TestANodeThatIsLostOrSilentCostsOnlyMisses(t *testing.T) {
 	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3, Also: func(_ *nodestest.Cluster, n *nodestest.Node) func() {
 		cache.Serve(n.Server)

@@ -3,7 +3,9 @@ package cache
 import (
 	"context"
 	"hash/crc32"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,21 +106,24 @@ func (c *Client) split(all request) map[string]*part {
 	return parts
 }
 
-// call returns the parts whose calls ended in time.
+// call returns the parts whose calls ended. It outwaits a node that is only slow, since a miss can cost far more than that wait.
 func (c *Client) call(ctx context.Context, parts map[string]*part) (ended []*part) {
-	done, sent := make(chan *part, len(parts)), 0
-	for addr, p := range parts {
+	done := make(chan *part, len(parts))
+	maps.DeleteFunc(parts, func(addr string, p *part) bool {
 		p.done = done
-		if c.batcher(addr).Add(p) {
-			sent++
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Optional)
+		return !c.batcher(addr).Add(p)
+	})
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
 	defer cancel()
-	for range sent {
+	for recheck := time.Tick(timeouts.Optional); len(parts) > 0; {
 		select {
 		case p := <-done:
 			ended = append(ended, p)
+			maps.DeleteFunc(parts, func(_ string, other *part) bool { return other == p })
+		case <-recheck:
+			maps.DeleteFunc(parts, func(addr string, _ *part) bool {
+				return !c.calls.AliveWithin(addr, timeouts.Stretched(timeouts.Silence))
+			})
 		case <-ctx.Done():
 			return ended
 		}
@@ -180,6 +185,9 @@ func (c *Client) current() *placement {
 
 // keeper returns the address of the node that has a key, or "" if there is none.
 func (p *placement) keeper(key Key, isAlive func(addr string) bool) string {
+	if tag, _, isTagged := strings.Cut(key.Name, TagEnd); isTagged {
+		key = Key{Repo: key.Repo, Name: tag}
+	}
 	bucket := crc32.ChecksumIEEE([]byte(key.encode())) % buckets
 	ranking := p.rankings[bucket].Load()
 	if ranking == nil {

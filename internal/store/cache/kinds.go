@@ -15,6 +15,16 @@ const (
 	KindContent Kind = 'e'
 	// KindShared maps a repository to the shared lines that were last written.
 	KindShared Kind = 's'
+	// KindServed maps a caller, or a user name, to the commits that it was sent.
+	KindServed Kind = 'u'
+	// KindServedAt does so for a user name at one address.
+	KindServedAt Kind = 'a'
+	// KindCreated maps a caller to the refs that it has lately created or deleted.
+	KindCreated Kind = 'v'
+	// KindRefused maps a caller to the refs that it has lately pushed to unseen.
+	KindRefused Kind = 'w'
+	// KindListed maps a repository to the length of its listing.
+	KindListed Kind = 'z'
 )
 
 // A set drops its oldest members to stay within these (I7).
@@ -25,9 +35,19 @@ const (
 	maxSetBytes = 256 << 10
 )
 
-func (k Kind) maxMembers() int {
-	if k == KindFetched || k == KindShared {
-		return MaxMembers
+// bounds returns the most members of a set, and of each group in it. A member's group is what precedes its first space.
+func (k Kind) bounds() (members, perGroup int) {
+	switch k {
+	case KindFetched, KindShared:
+		return MaxMembers, MaxMembers
+	case KindServed:
+		return 64, 8
+	case KindServedAt:
+		return 80, 24
+	case KindCreated:
+		return 64, 1
+	case KindRefused:
+		return 2000, 1
 	}
-	return usualMembers
+	return usualMembers, usualMembers
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/lru"
@@ -101,13 +102,16 @@ func (k Key) encode() string {
 
 // encodeSet keeps the first entry for each member, and as many members as fit.
 func encodeSet(kind Kind, entries []Entry) (w wire.Writer) {
-	seen, room := map[string]bool{}, kind.maxMembers()
+	seen, groups := map[string]bool{}, map[string]int{}
+	room, perGroup := kind.bounds()
 	for _, e := range entries {
-		fits := room > 0 && len(w)+len(e.Member)+len(e.Value) <= maxSetBytes
+		group, _, _ := strings.Cut(e.Member, " ")
+		fits := room > 0 && groups[group] < perGroup && len(w)+len(e.Member)+len(e.Value) <= maxSetBytes
 		if fits && !seen[e.Member] && !e.Removed {
 			w.Text(e.Member)
 			w.Bytes(e.Value)
 			room--
+			groups[group]++
 		}
 		seen[e.Member] = true
 	}
