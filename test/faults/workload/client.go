@@ -6,7 +6,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -124,23 +127,22 @@ var notRead = object.SHA1.ID(bytes.Repeat([]byte{0xff}, object.SHA1Bytes))
 
 // advertised begins a push: it returns where the advertisement shows ref, or zero if it is not shown.
 func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
-	op := c.begin(record.Read, ref)
-	reply, err := c.request(ctx, receivePack, nil)
-	if err != nil {
-		return op.New, err
-	}
-	advertisement, err := protocol.ReadAdvertisement(reply)
-	if err != nil {
-		return op.New, err
-	}
+	begun := c.begin(record.Read, ref)
+	shown, err := c.shownToPush(ctx)
 	// A ref may be left out, so absence says nothing. Nor does the id of a ref that was not read. Any other must be fresh.
-	for _, shown := range advertisement.Refs {
-		if shown.Name == ref && shown.ID != notRead {
-			op.New = shown.ID
-			c.end(op, nil)
+	maps.DeleteFunc(shown, func(_ string, id object.ID) bool { return id == notRead || id.IsZero() })
+	// The ref that is pushed is seldom idle, so one more is recorded.
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(shown)), func(name string) bool {
+		return name == ref || !strings.HasPrefix(name, c.branches.prefix)
+	})
+	for _, name := range append(others[:min(1, len(others))], ref) {
+		if id, ok := shown[name]; ok {
+			op := *begun
+			op.Ref, op.New = name, id
+			c.end(&op, nil)
 		}
 	}
-	return op.New, nil
+	return shown[ref], err
 }
 
 func (c client) lsRefs(ctx context.Context, prefixes ...string) (map[string]object.ID, error) {

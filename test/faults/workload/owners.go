@@ -68,15 +68,14 @@ func (c client) claim(ctx context.Context) bool {
 }
 
 // checkPushIsShown requires an advertisement to have a ref of its user's, though its shard may be down, or else to fail.
-func (c client) checkPushIsShown(ctx context.Context, ref string) {
-	reply, err := c.request(ctx, receivePack, nil)
-	if err != nil {
-		return
-	}
-	advertisement, err := protocol.ReadAdvertisement(reply)
-	if err == nil && !slices.ContainsFunc(advertisement.Refs, func(shown protocol.Ref) bool { return shown.Name == ref }) {
+// It reports whether the ref was shown with a tip, without which Git would not push to it.
+func (c client) checkPushIsShown(ctx context.Context, ref string) bool {
+	shown, err := c.shownToPush(ctx)
+	id, ok := shown[ref]
+	if err == nil && !ok {
 		c.Log.Violation("owned", "%s has pushed %s, and at %v a push through %s was not shown it", c.user, ref, c.Log.Now(), c.node.name)
 	}
+	return ok && id != notRead
 }
 
 // prune has a stranger begin a push that is to prune the stories' folder. Git must be shown the branch there, or else a ref

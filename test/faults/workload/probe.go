@@ -52,8 +52,8 @@ func (p *Probes) Try(ctx context.Context, urls []string) map[string]bool {
 				c := p.load.at(p.load.nodeAt(oneOf(urls)))
 				maker := c
 				maker.user = p.maker
-				maker.checkPushIsShown(ctx, b.ref)
-				ok[i] = c.probe(ctx, b, p.WithoutGit)
+				isShown := maker.checkPushIsShown(ctx, b.ref)
+				ok[i] = c.probe(ctx, b, p.WithoutGit) && isShown
 			}
 		})
 	}

@@ -23,7 +23,10 @@ const StoryPrefix = branchPrefix + "stories/"
 // branches of its own, so it knows what each answer must be and checks that on the spot. It gives up at a step that fails.
 //
 // They need a repository of their own. Their requests are not recorded, and count towards no other rule.
-type Stories struct{ *Load }
+type Stories struct {
+	*Load
+	callers []*caller
+}
 
 // A story reports whether it got to its end.
 type story func(client, context.Context) bool
@@ -45,7 +48,11 @@ func (s Stories) stories() map[string]story {
 func NewStories(config Config) Stories {
 	l := New(config)
 	l.unrecorded = true
-	return Stories{l}
+	s := Stories{Load: l}
+	for i := range callers {
+		s.callers = append(s.callers, &caller{name: fmt.Sprint("caller-", i)})
+	}
+	return s
 }
 
 // Run tells stories until ctx ends, and then waits for those that have begun.
@@ -55,6 +62,9 @@ func (s Stories) Run(ctx context.Context) {
 		running.Go(func() {
 			s.pace(ctx, &running, s.Rate/float64(len(usualStories)), func(c client, ctx context.Context) { story(c, ctx) })
 		})
+	}
+	for _, u := range s.callers {
+		running.Go(func() { s.runCaller(ctx, u) })
 	}
 	running.Wait()
 }
@@ -80,6 +90,11 @@ func (s Stories) Finish(ctx context.Context) {
 	for name, story := range s.stories() {
 		if !s.insist(ctx, func(c client) bool { return story(c, ctx) }) {
 			s.Log.Violation("progress", "no %s got to its end in %v", name, s.Timeout)
+		}
+	}
+	for _, u := range s.callers {
+		if !s.insist(ctx, func(c client) bool { return u.check(ctx, c) }) {
+			s.Log.Violation("progress", "%s could not list and fetch its branches in %v", u.name, s.Timeout)
 		}
 	}
 }
