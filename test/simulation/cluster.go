@@ -43,6 +43,7 @@ type Cluster struct {
 	Log     *record.Writer
 
 	dir      string
+	added    int // how many nodes there have been
 	network  *network.Network
 	schedule io.Writer
 	clients  sync.WaitGroup

@@ -53,9 +53,10 @@ type life struct {
 
 func hostOf(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)}) }
 
-// AddNode starts one more node, in the next zone. Clients go to it only once Load.SetNodes says so, unless it was there at the start.
+// AddNode starts one more node, in the next zone. Clients do not go to it, unless it was there at the start.
 func (c *Cluster) AddNode() *Node {
-	i := len(c.Nodes)
+	i := c.added
+	c.added++
 	n := &Node{Name: fmt.Sprint("n", i+1), Zone: fmt.Sprint("z", i%c.Replicas+1), Host: hostOf(i), cluster: c}
 	n.URL, n.log = "http://"+netip.AddrPortFrom(n.Host, httpPort).String(), c.create(n.Name+".log")
 	c.Nodes = append(c.Nodes, n)
@@ -72,15 +73,19 @@ func (n *Node) Dir() string {
 
 func (n *Node) config() *node.Config {
 	c := n.cluster
-	var founders []string
+	var peers []string // the founders, until one is removed
 	for i := range c.Replicas {
-		founders = append(founders, netip.AddrPortFrom(hostOf(i), peerPort).String())
+		host := hostOf(i)
+		if i < len(c.Nodes) {
+			host = c.Nodes[i].Host
+		}
+		peers = append(peers, netip.AddrPortFrom(host, peerPort).String())
 	}
 	config, flags := &node.Config{Secret: secret, Hurried: func() bool { return false }}, pflag.NewFlagSet("", pflag.ContinueOnError)
 	config.Flags(flags)
 	config.SharedFlags(flags)
 	c.must(flags.Parse(slices.Concat([]string{
-		"--name", n.Name, "--zone", n.Zone, "--dir", n.Dir(), "--peers", strings.Join(founders, ","), "--expect", fmt.Sprint(c.Config.Nodes),
+		"--name", n.Name, "--zone", n.Zone, "--dir", n.Dir(), "--peers", strings.Join(peers, ","), "--expect", fmt.Sprint(c.Config.Nodes),
 		"--http", netip.AddrPortFrom(n.Host, httpPort).String(), "--listen", netip.AddrPortFrom(n.Host, peerPort).String(),
 		"--grace", Grace.String(), "--cache-memory=16", "--cache-disk=64", // A large cache would hide a lost pack.
 	}, c.Flags)))

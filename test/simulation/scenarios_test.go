@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -21,9 +22,13 @@ var scenarios = []game{
 
 // zones returns the nodes of each zone, with the zones in a random order.
 func zones(c *simulation.Cluster) [][]*simulation.Node {
-	zones := make([][]*simulation.Node, c.Replicas)
-	for i, n := range c.Nodes {
-		zones[i%c.Replicas] = append(zones[i%c.Replicas], n)
+	byName := map[string][]*simulation.Node{}
+	for _, n := range c.Nodes {
+		byName[n.Zone] = append(byName[n.Zone], n)
+	}
+	var zones [][]*simulation.Node
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		zones = append(zones, byName[name])
 	}
 	c.Random.Shuffle(len(zones), func(i, j int) { zones[i], zones[j] = zones[j], zones[i] })
 	return zones
@@ -126,4 +131,39 @@ func rolling(c *simulation.Cluster) {
 	}
 	f.End = c.Log.Now()
 	c.Log.Fault(&f)
+}
+
+// resize adds a node to each zone, and then removes one from each. It does something while each change is under way.
+func resize(c *simulation.Cluster, meanwhile func()) {
+	former := zones(c)
+	c.Join()
+	meanwhile()
+	c.Recover()
+	time.Sleep(upTo(c, 4*simulation.Grace))
+	for _, zone := range former {
+		c.Burst()
+		c.Remove(c.OneOf(zone), meanwhile)
+		c.AwaitHealth()
+	}
+}
+
+// gentleResize may fail no push to a ready node.
+func gentleResize(c *simulation.Cluster) {
+	f := record.Fault{Name: "resize", Gentle: true, Start: c.Log.Now()}
+	resize(c, func() {})
+	f.End = c.Log.Now()
+	c.Log.Fault(&f)
+}
+
+// roughResize has faults that destroy nothing strike while members and slots move.
+func roughResize(c *simulation.Cluster) {
+	faults := slices.DeleteFunc(slices.Clone(simulation.Faults), func(f simulation.Fault) bool { return f.Destroys })
+	resize(c, func() {
+		for range 3 {
+			time.Sleep(upTo(c, time.Second))
+			end := beginAll(c, faults[c.Random.IntN(len(faults))], []*simulation.Node{c.OneOf(c.Nodes)})
+			time.Sleep(c.Length() / 4)
+			end()
+		}
+	})
 }

@@ -31,7 +31,7 @@ type game struct {
 // failover is the aim in docs/faults.md, but for a bug in known_test.go.
 var failover = []simulation.Rule{butForTwins(simulation.Failover(time.Second))}
 
-// games are what each shape is put through: each fault at every length, each pair of faults, and the scenarios.
+// games are what each shape is put through: each fault at every length, each pair of faults, the scenarios, and changes of size.
 func games() (all []game) {
 	for _, f := range simulation.Faults {
 		all = append(all, game{"single/" + f.Name, atEveryLength(f), failover})
@@ -42,7 +42,7 @@ func games() (all []game) {
 	for _, s := range scenarios {
 		all = append(all, game{"scenarios/" + s.name, repeated(6, s.play), nil})
 	}
-	return all
+	return append(all, game{"resize/gentle", repeated(2, gentleResize), nil}, game{"resize/rough", repeated(2, roughResize), nil})
 }
 
 func atEveryLength(f simulation.Fault) func(*simulation.Cluster) {
