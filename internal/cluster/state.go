@@ -132,6 +132,7 @@ type State struct {
 	// Owners says where to ask for each slot. The shard itself has the last word.
 	Owners     [Slots]ShardID
 	Redundancy RedundancyCheck
+	Rows       Rows `json:",omitzero"`
 
 	Repos map[string]*Repo
 }

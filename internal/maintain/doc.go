@@ -10,12 +10,14 @@
 //	sweep            every worker         scans the slots of the extents that it has released    sweep.go
 //	expiring pins    each shard's owner   removes old pins with their packs; archives ref logs   pins.go
 //	expiring refs    each shard's owner   deletes refs that have outlived their time to live     expiry.go
+//	settling rows    each shard's owner   turns notices into rows, for listings of own refs       rows.go
 //	shard scan       each shard's owner   deletes orphans; finds work for compaction and repair  owner.go
 //	repair           each shard's owner   copies packs; strikes slots off the redundancy check   repairer.go
 //	mover            each shard's owner   moves large packs and extents to emptier disks         mover.go
 //	bucket           each shard's owner   expiring pins and the shard scan, for the bucket       bucket.go
 //	fence            the cluster's owner  advances the epoch, and raises watermarks behind it    fence.go
 //	retirement       the cluster's owner  reclaims unused shared lines and directory markers     retire.go
+//	building rows    the cluster's owner  moves the rows when the shards' nodes have changed      rows.go
 //	making room      the cluster's owner  gives up garbage early, when disks are short of room   room.go
 //	purge            the cluster's owner  removes the records and packs of deleted repositories  purge.go
 //	bucket marker    the cluster's owner  raises the serial number in the bucket                 bucket.go

@@ -158,6 +158,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 	if shard == wholeCluster {
 		running.Go(func() { w.repeat(ctx, "fence", (&fence{Worker: w}).advance) })
 		running.Go(func() { (&retirement{Worker: w}).run(ctx) })
+		running.Go(func() { w.repeat(ctx, "build_rows", w.buildRows) })
 		running.Go(func() { w.keepRoom(ctx) })
 		running.Go(func() { w.repeat(ctx, "purge", w.purgeRepos) })
 		running.Go(func() { w.repeat(ctx, "bucket_marker", w.renewMarker) })
@@ -172,6 +173,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		running.Go(func() { w.repeat(ctx, "expire_refs", s.expireRefs) })
 		running.Go(func() { w.repeat(ctx, "expire_leases", s.expireLeases) })
 		running.Go(func() { w.repeat(ctx, "expire_notes", s.expireNotes) })
+		running.Go(func() { w.repeat(ctx, "settle_rows", s.settleRows) })
 		if w.Webhooks != nil {
 			running.Go(func() { w.Webhooks.Run(ctx, shard) })
 		}

@@ -56,7 +56,7 @@ func expired(repo *cluster.Repo, r *refdb.Record) bool {
 func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	update := refdb.Update{From: r, Pusher: "expiry"}
+	update := refdb.Update{From: r, Pusher: "expiry", Notify: w.notifier.Notify}
 	update.Permit = func(_ context.Context, watermark int64) (int64, error) {
 		revision := w.Catalog.State().Revision // first, so that the rules are no older
 		if repo := w.repo(r.Key.Repo); revision < watermark || repo == nil || !expired(repo, r) {

@@ -8,7 +8,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// fence advances the epoch, and raises the pack and clock watermarks behind it.
+// fence advances the epoch, and raises the watermarks of packs, clocks and rows behind it.
 type fence struct {
 	*Worker
 	// begun holds the epochs that the watermarks have yet to reach, oldest first.
@@ -36,10 +36,8 @@ func (f *fence) advance(ctx context.Context) (time.Duration, error) {
 	for len(f.begun) > 0 && time.Since(f.begun[0].at) >= pace.watermarkLag() {
 		watermark, f.begun = f.begun[0].epoch, f.begun[1:]
 	}
-	if watermark == 0 {
-		return pace.tick(), nil
-	}
-	return pace.tick(), f.Refs.Raise(ctx, refstore.Fence{Packs: watermark, Clock: watermark})
+	// A writer whose notice is too old need only give another, so that watermark keeps close.
+	return pace.tick(), f.Refs.Raise(ctx, refstore.Fence{Packs: watermark, Clock: watermark, Rows: epoch - 1})
 }
 
 // age is roughly how long ago an epoch was current.

@@ -24,6 +24,8 @@ type shardOwner struct {
 	// expiredBy is the grace period of the last expiry of pins.
 	expiredBy time.Duration
 	round     round
+	// sweptBefore is a layout before which the shard has no rows.
+	sweptBefore cluster.Epoch
 	// forBucket is what the last scan left for the bucket's owner.
 	forBucket atomic.Pointer[[]*refdb.Record]
 	// movables is what the last scan left for the mover.

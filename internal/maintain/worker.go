@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/webhook"
@@ -92,6 +93,7 @@ type Worker struct {
 	// rebuilding holds the lines of refs that pusher is to give new ones.
 	rebuilding *queue
 	pusher     *push.Pusher
+	notifier   *owners.Notifier
 	minZones   cluster.Memo[int]
 	workerSet  cluster.Memo[workerSet]
 }
@@ -100,6 +102,7 @@ type Worker struct {
 func New(config Config) *Worker {
 	w := &Worker{Config: config, rebuilding: newQueue("rebuild")}
 	w.pusher = push.New(config.ObjectDB, push.Config{ScratchDir: config.ScratchDir})
+	w.notifier = owners.NewNotifier(config.ObjectDB.RefDB)
 	w.small = newRewriteQueue("small", smallCompactors, w.smallTask)
 	w.large = newRewriteQueue("large", largeCompactors, w.largeTask)
 	w.cold = newRewriteQueue("cold", coldRewriters, w.coldTask)

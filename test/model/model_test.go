@@ -1,4 +1,4 @@
-// Package model checks protocols over every interleaving of a small case: the fence and the commit of a push, with Spin,
+// Package model checks protocols over every interleaving of a small case: the fence, the commit of a push and the rows, with Spin,
 // and the rejoin of a Raft member, with a search of its own.
 package model
 
@@ -64,6 +64,19 @@ func TestAPushAppliesOnceAndWithItsPack(t *testing.T) {
 	check(t, map[string][]string{
 		"sideload.pml": {"WAITING", "RESENDING", "CUTTING", "SECOND_WRITE", "KEEPING", "COUNTING", "NOTING"},
 		"forward.pml":  {"VOIDING", "ORDER", "HISTORY", "TICKET_EPOCH", "GATEWAY_REVISION"},
+	})
+}
+
+func TestRowsAreNeverStale(t *testing.T) {
+	check(t, map[string][]string{
+		"rows.pml": {
+			"NOTICE_FIRST", "SECOND_PLACE", "FORMER_OWNERS", "RISING_STAMPS", "WATERMARK", "WAITING", "ONE_READ", "NOTICE_CHECK",
+			"HANDING_TO_BOTH", "AGREEMENT", "SPARE_FIRST",
+		},
+		"rows_wide.pml": {"WIDE_CHECK", "SETTLER_FENCE", "RAISING", "RECOUNT_CHECK", "FOLDING_STAMPS"},
+		"rows_layout.pml": {
+			"RELYING", "FENCING_WRITERS", "FENCING_READERS", "READING_THE_WATERMARK", "RECOVERY_FENCE", "HEEDING_RECOVERY",
+		},
 	})
 }
 

@@ -34,6 +34,7 @@ func (s *Status) judge(state *cluster.State) {
 	s.checkLinks()
 	s.checkSlots(state)
 	s.checkNames(state)
+	s.checkRows(state)
 	s.checkPacks(state)
 	s.checkZones(state)
 	s.warnOfLastQuorums(state)
@@ -88,6 +89,12 @@ func (s *Status) checkSlots(state *cluster.State) {
 				"and no shard has their refs. If no later disk is left, run `coppice recover %[1]s --give-up-slots`.",
 				etcdgroup.Name(id), loss.Slots, cluster.Slots)
 		}
+	}
+}
+
+func (s *Status) checkRows(state *cluster.State) {
+	if !state.RowsAreBuilt() {
+		s.note(Repairing, "The lists of each caller's refs are being built. Until then, a shard that goes down may stop pushes to other shards.")
 	}
 }
 

@@ -152,6 +152,7 @@ func (c change) leap(recoveryEpoch uint64) (change, error) {
 	}
 	c.Edited = c.Revision
 	leapIDs(state, repoLeap)
+	state.Rows.Void() // Writers may have left these layouts for a later one.
 	c.Rows = slices.DeleteFunc(slices.Clone(c.Rows), func(r row) bool { return r.Key == settingsKey })
 	c.Rows = append(c.Rows, stateRows(state)[0])
 	return c, nil

@@ -182,6 +182,10 @@ func (l *layout) addShards() {
 		for slot := range s.Owners {
 			s.Owners[slot] = ids[slot*len(ids)/cluster.Slots]
 		}
+		if rows := s.RowLayout(); rows.Count > 0 { // There are no refs yet, so there is nothing to build.
+			rows.ID = 1
+			s.Rows = cluster.Rows{Layouts: []cluster.RowLayout{rows}, Read: rows.ID}
+		}
 	}
 }
 

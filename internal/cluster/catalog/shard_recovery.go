@@ -16,6 +16,7 @@ func (c *Catalog) NoteRecovery(ctx context.Context, id cluster.ShardID, recovery
 		err = c.Update(ctx, func(s *cluster.State) error {
 			s.Recovered, s.NamesLost = max(s.Recovered, epoch), clock.Now()
 			s.BeginRedundancyCheck()
+			s.Rows.Void()
 			if shard, ok := s.Shards[id]; ok {
 				shard.RecoveryEpoch = recoveryEpoch
 				s.Shards[id] = shard

@@ -204,9 +204,12 @@ func (k *check) run(ctx context.Context) error {
 	}
 }
 
-// checkOwners compares the shards' tables of owners, by which fetches are listed, with the records.
+// checkOwners compares the shards' tables of owners and the owners' rows with the records.
 func (k *check) checkOwners(ctx context.Context) {
 	err := k.retrying(ctx, func() error { return k.objects.RefDB.CheckLabels(ctx, k.repo.ID, owners.Labels) })
+	if err == nil {
+		err = k.retrying(ctx, func() error { return owners.Check(ctx, k.objects.RefDB, k.repo.ID) })
+	}
 	if err != nil && ctx.Err() == nil {
 		k.tally.fail("", err)
 	}

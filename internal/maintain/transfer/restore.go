@@ -142,6 +142,7 @@ func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _
 		default:
 			repo.SavedStandIns = nil
 			state.Reveal(repo, repo.Hidden.Name, clock.Now())
+			state.Rows.Unbuilt = append(state.Rows.Unbuilt, repo.ID)
 		}
 		return nil
 	})

@@ -64,11 +64,10 @@ func list(ctx context.Context, db *refdb.DB, q Query) (owned Owned, _ error) {
 	placed := map[string]bool{}
 	for _, ref := range slices.SortedFunc(slices.Values(found), refstore.LatestFirst) {
 		placed[ref.Key.Name] = true
-		// A user name and a verified subject never match. A record with no list does not say which it has, but its credential does.
-		switch differs := ref.Label.Group ^ caller.Group; {
-		case differs&^verifiedBit == 0:
+		switch isOwn, isShown := relate(caller.Group, ref.Label.Group); {
+		case isOwn:
 			own = append(own, ref)
-		case differs&verifiedBit == 0:
+		case isShown:
 			others = append(others, ref)
 		}
 	}

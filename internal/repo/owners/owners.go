@@ -6,7 +6,8 @@
 //   - A listing goes by the person alone, so a renewed token, a read token and an SSH key are all listed the same refs.
 //   - A deletion needs both to match, since anyone can give any user name, and many clients give the same one.
 //
-// The ref store finds an owner's refs by the labels that [Labels] gives them.
+// [Shown] lists a caller's refs. Each shard's owner table finds them by the labels that [Labels] gives them (list.go), and the
+// caller's rows spare most listings from asking every shard (rows.go).
 package owners
 
 import (
@@ -125,21 +126,37 @@ func labelOf(owner refdb.Owner) refstore.Label {
 	return refstore.Label{Name: xxhash.Sum64String(name), Group: group}
 }
 
+// labelsOf returns those of a ref's owners, each once.
+func labelsOf(r *refdb.Record) (labels []refstore.Label) {
+	for _, owner := range Of(r) {
+		label := labelOf(owner)
+		label.Time = timeOf(r)
+		if !slices.Contains(labels, label) {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}
+
+func timeOf(r *refdb.Record) uint64 { return uint64(max(r.Time.UnixMilli(), 0)) }
+
+// relate says whether a group under a caller's name is its own credential's, and whether it is shown that group's refs. A user name
+// and a verified subject never match. A record with no list does not say which it has, but its credential does.
+func relate(caller, group uint32) (isOwn, isShown bool) {
+	differs := caller ^ group
+	isOwn = differs&^verifiedBit == 0
+	return isOwn, isOwn || differs&verifiedBit == 0
+}
+
 // Labels is the cluster's refstore.Labeler.
 func Labels(e refstore.Entry) (labels []refstore.Label) {
 	r, err := refdb.Decode(e)
 	if err != nil {
 		return nil // Whoever reads the ref is told.
 	}
-	for _, owner := range Of(r) {
-		label := labelOf(owner)
-		label.Time = uint64(max(r.Time.UnixMilli(), 0))
-		if !slices.Contains(labels, label) {
-			labels = append(labels, label)
-		}
-	}
+	labels = labelsOf(r)
 	if r.Exists() && r.Line != nil && r.Line.Shared() {
-		labels = append(labels, refstore.Label{Name: refdb.SharedLabel, Time: uint64(max(r.Time.UnixMilli(), 0))})
+		labels = append(labels, refstore.Label{Name: refdb.SharedLabel, Time: timeOf(r)})
 	}
 	return labels
 }

@@ -63,6 +63,15 @@ func New(store refstore.Store, shared cache.Cache, catalog cluster.Catalog) *DB 
 	return db
 }
 
+// Store is the ref store, for the keys that another package keeps.
+func (db *DB) Store() refstore.Store { return db.store }
+
+// State is this node's copy of the catalog.
+func (db *DB) State() *cluster.State { return db.catalog.State() }
+
+// Epoch is the highest that this node has heard of.
+func (db *DB) Epoch() cluster.Epoch { return db.epoch() }
+
 // epoch is never zero, which in a Fence means "relied on nothing".
 func (db *DB) epoch() cluster.Epoch { return max(db.store.Epoch(), 1) }
 

@@ -18,6 +18,7 @@
 //	Lines   each new base was open to borrowers
 //	Names   each directory of a new ref had its marker
 //	Tags    the tag seal let the tag change
+//	Rows    each of the ref's owners had a notice for it
 //
 // Policy and Clock do the same for the rules and for the cluster's time. A worker marks a record, raises the
 // watermarks, and only then looks for what depends on the record. A writer that came in time is found. One that

@@ -139,6 +139,10 @@ func Decode(e refstore.Entry) (*Record, error) {
 	if e.Version == refstore.Absent {
 		return r, nil
 	}
+	if e.Key.Kind == refstore.KindRows || e.Key.Kind == refstore.KindNotice { // Package owners writes those, with no header.
+		r.Kind, r.Body = Note, e.Value
+		return r, nil
+	}
 	in := wire.NewReader(e.Value)
 	if err := r.decodeHead(in); err != nil {
 		return nil, err

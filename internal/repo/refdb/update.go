@@ -50,6 +50,9 @@ type Update struct {
 	// Permit, if not nil, is asked before each transaction. It checks the update against a catalog that is at least
 	// as new as watermark, and returns that catalog's revision.
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
+	// Notify is asked last. It tells the ref's owners in epochs that watermark admits, and returns what that relies on. It is an
+	// owners.Notifier's, and may be nil only where no rows are kept.
+	Notify func(ctx context.Context, from, next *Record, watermark cluster.Epoch) (refstore.Fence, error)
 	// Namesakes, if not nil, is asked after Permit if the ref is to be created.
 	Namesakes func() namesake.Verdict
 	// Twin, if set, is a ref in the same slot that the sender may have meant instead. If it exists, the update goes
@@ -81,6 +84,9 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			taken = marker.Version
 		}
 		txn, written, err := db.prepare(ctx, u, op, current, marker)
+		if err == nil {
+			err = db.notify(ctx, u, &txn, current, written[0])
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -128,6 +134,19 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		}
 	}
 	return nil, refstore.ErrBusy
+}
+
+// notify tells a ref's owners that it may change, and notes in txn what that relies on.
+func (db *DB) notify(ctx context.Context, u Update, txn *refstore.Txn, from, next *Record) error {
+	if u.Notify == nil {
+		if db.State().Rows.Newest().Count > 0 {
+			return errors.New("an update has no Notify, and would leave its owners' rows stale")
+		}
+		return nil
+	}
+	relies, err := u.Notify(ctx, from, next, db.watermark.Load().Rows)
+	txn.Relies.Rows, txn.Relies.Policy = relies.Rows, oldest(txn.Relies.Policy, relies.Policy)
+	return err
 }
 
 // meet looks at the records that a swap conflicted with, the ref's own first. It fails unless the update may be tried again.
@@ -292,9 +311,10 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 	return built.Append(u.PendingPack.at, u.Positions), nil
 }
 
-func oldest(a, b cluster.Epoch) cluster.Epoch {
-	if a == 0 {
-		return b
+// oldest takes zero for none.
+func oldest[T cluster.Epoch | int64](a, b T) T {
+	if a == 0 || b == 0 {
+		return max(a, b)
 	}
 	return min(a, b)
 }

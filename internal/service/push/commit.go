@@ -92,6 +92,7 @@ func (p *push) describe(u *update, b *build) refdb.Update {
 	if p.forwarded != nil {
 		p.forwarded.bind(&change)
 	}
+	change.Notify = p.pusher.notifier.Notify
 	change.Namesakes = func() namesake.Verdict { return p.decideCreation(rules, u.Ref) }
 	p.guardTwin(&change, u)
 	return change

@@ -52,11 +52,16 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 	}
 }
 
-// claimEarly begins to claim a new ref's directories, beside its build.
+// claimEarly begins to claim a new ref's directories, and to tell its pusher's rows, beside its build.
 func (p *push) claimEarly(ctx context.Context, u *update) {
+	claimed, notified := func() {}, func() {}
 	if u.Old.IsZero() {
-		u.awaitClaim = p.store.RefDB.ClaimEarly(ctx, p.Repo.ID, u.Ref)
+		claimed = p.store.RefDB.ClaimEarly(ctx, p.Repo.ID, u.Ref)
 	}
+	if p.Owner != (refdb.Owner{}) && !u.New.IsZero() {
+		notified = p.pusher.notifier.NotifyEarly(ctx, p.Repo.ID, u.Ref, p.Owner)
+	}
+	u.awaitClaim = func() { claimed(); notified() }
 }
 
 // likelyToPass reports whether an update would pass its precheck, if the ref is where its pusher saw it.

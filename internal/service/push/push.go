@@ -56,6 +56,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -83,9 +84,10 @@ type Config struct {
 
 // Pusher applies pushes. It is safe for concurrent use.
 type Pusher struct {
-	store  *objectdb.Store
-	config Config
-	locks  refLocks
+	store    *objectdb.Store
+	config   Config
+	locks    refLocks
+	notifier *owners.Notifier
 	// indexes counts the memory for the indexes of the packs that are being received.
 	indexes admit.Shares
 }
@@ -95,7 +97,7 @@ func New(store *objectdb.Store, config Config) *Pusher {
 	if config.Limits.PackBytes == 0 {
 		config.Limits = packfile.DefaultLimits
 	}
-	s := &Pusher{store: store, config: config, indexes: admit.Shares{Most: packfile.SenderIndexBytes}}
+	s := &Pusher{store: store, config: config, notifier: owners.NewNotifier(store.RefDB), indexes: admit.Shares{Most: packfile.SenderIndexBytes}}
 	// A build that turns out to be long, or to store much, goes back to the gateway, which knows whose it is.
 	limits := budget.Light
 	limits.WrittenBytes, limits.WrittenRatio = 2*maxCopyBytes, 2
@@ -158,7 +160,7 @@ type update struct {
 	current *refdb.Record
 	// leader, if set, is the address of the node that is to make the first attempt.
 	leader string
-	// awaitClaim, if not nil, waits for the ref's directories to be claimed.
+	// awaitClaim, if not nil, waits for what claimEarly began.
 	awaitClaim func()
 	// retried is set once an attempt has come to nothing.
 	retried bool

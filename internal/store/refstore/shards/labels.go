@@ -44,7 +44,7 @@ func (c *labelCall) Weight() int {
 
 // Labelled implements refstore.Store.
 func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
-	if q.Partial {
+	if q.Partial && c.lacksAShard() {
 		return c.labelledAtShards(ctx, q, 0)
 	}
 	page, answered := c.askAggregator(ctx, uint64(q.Repo), methodAllLabelled, (&proto.LabelQuery{LabelQuery: q}).Fields)

@@ -73,3 +73,12 @@ func (c *Client) askPeers(ctx context.Context, queries []refstore.Query, results
 	}
 	asking.Wait()
 }
+
+func (c *Client) lacksAShard() bool {
+	for id := range c.Catalog.State().Shards {
+		if c.Shard(id).Unreachable() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,11 @@
+package owners
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var reads = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "coppice_listing_own_total",
+	Help: "Listings of a caller's own refs, by whether its rows sufficed or every shard's tables were asked.",
+}, []string{"from"})

@@ -1,0 +1,235 @@
+package owners
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// An owner's refs lie on every shard. So that a push need not ask them all, the owner has a row for each, with its name and tip.
+// The rows are one record, with a copy in each of two slots, the homes of the owner's user name. Two more slots are spares.
+//
+//  1. Before a swap, its writer puts a notice for the ref at both homes of each owner, or at a spare for a home that is down.
+//     The notice is stamped with the epoch, and the swap relies on that. Later swaps use the same notice (notify.go).
+//  2. Once the ref's watermark has passed the stamp, a worker swaps the notice for the ref's row. A spare's notices are handed to
+//     the homes (settle.go).
+//  3. A reader believes a row that both homes have, unless either has a notice for it. It reads the other refs' records (shown.go).
+//
+// The invariant: while the spares have no notice for a ref, each home has a notice for it or the right row. Check tests that, and
+// test/model/rows.pml has the protocol.
+//
+// A wide notice stands for all the refs of an owner, and is settled from the owner tables. One whose owner has too many refs for
+// rows stays, and says that the owner is large.
+
+// MaxRows bounds the rows of one credential under one user name (I7).
+var MaxRows = 4096
+
+const (
+	maxRowsBytes = 256 << 10
+	rowsFormat   = 1
+	// maxSalts bounds the search for a slot in some domain.
+	maxSalts = 8 * cluster.Slots
+)
+
+// place is where one copy of a user name's rows and notices is. Their keys are named
+//
+//	user name, salt, NUL, layout, credential, ref
+//
+// The salt chooses the slot. Rows and wide notices have no ref.
+type place struct {
+	repo   cluster.RepoID
+	layout cluster.Epoch
+	name   uint64
+	salt   int
+}
+
+// places are a user name's. Each spare stands in for the home of its index. It is in a third domain, or else in the other home's.
+type places struct{ homes, spares [2]place }
+
+func placesOf(layout *cluster.RowLayout, repo cluster.RepoID, name uint64) (p places) {
+	at := place{repo: repo, layout: layout.ID, name: name, salt: -1}
+	domain := func(at place) uint16 { return layout.Domains[refstore.Key{Repo: repo, Name: at.head()}.Slot()] }
+	outside := func(taken ...uint16) place {
+		for at.salt++; at.salt < maxSalts && slices.Contains(taken, domain(at)); {
+			at.salt++
+		}
+		return at
+	}
+	p.homes[0] = outside()
+	first := domain(p.homes[0])
+	p.homes[1] = outside(first)
+	second := domain(p.homes[1])
+	if layout.Count == 2 {
+		p.spares = [2]place{outside(first), outside(second)}
+	} else {
+		third := outside(first, second)
+		p.spares = [2]place{third, third}
+	}
+	return p
+}
+
+func (p place) head() string { return strconv.FormatUint(p.name, 36) + "." + strconv.Itoa(p.salt) }
+
+// prefix begins the names of all the place's keys.
+func (p place) prefix() string {
+	return string(binary.BigEndian.AppendUint64(append([]byte(p.head()), 0), uint64(p.layout)))
+}
+
+// ownPrefix begins those of one credential, whether or not its owner is verified.
+func (p place) ownPrefix(group uint32) string {
+	return p.prefix() + string(binary.BigEndian.AppendUint32(nil, group&^verifiedBit))
+}
+
+// holding is one owner's keys at a place.
+type holding struct {
+	place
+	group uint32
+}
+
+func (h holding) key(kind refstore.Kind, ref string) refstore.Key {
+	return refstore.Key{Kind: kind, Repo: h.repo, Name: h.ownPrefix(h.group) + string([]byte{byte(h.group & verifiedBit)}) + ref}
+}
+
+func (h holding) rowsKey() refstore.Key { return h.key(refstore.KindRows, "") }
+
+// parseKey undoes holding.key.
+func parseKey(key refstore.Key) (h holding, ref string, err error) {
+	const fixedBytes = 8 + 4 + 1
+	head, rest, _ := strings.Cut(key.Name, "\x00")
+	name, salt, _ := strings.Cut(head, ".")
+	if h.name, err = strconv.ParseUint(name, 36, 64); err == nil {
+		h.salt, err = strconv.Atoi(salt)
+	}
+	if err != nil || len(rest) < fixedBytes {
+		return h, "", fmt.Errorf("the key %q: %w", key.Name, wire.ErrMalformed)
+	}
+	fixed := []byte(rest[:fixedBytes])
+	h.repo, h.layout = key.Repo, cluster.Epoch(binary.BigEndian.Uint64(fixed))
+	h.group = binary.BigEndian.Uint32(fixed[8:]) | uint32(fixed[12])
+	return h, rest[fixedBytes:], nil
+}
+
+// allRefs is the ref of a wide notice.
+const allRefs = ""
+
+// notice says that swaps of a ref may come, until its watermark has passed the stamp.
+type notice struct {
+	holding
+	ref     string
+	version refstore.Version
+	stamp   cluster.Epoch
+	large   bool
+}
+
+func (n notice) key() refstore.Key { return n.holding.key(refstore.KindNotice, n.ref) }
+
+func (n notice) exists() bool { return n.version != refstore.Absent }
+
+// put is the step that replaces the notice that was read.
+func (n notice) put() refstore.Step {
+	w := wire.Writer{rowsFormat}
+	w.Uint(uint64(n.stamp))
+	w.Bool(n.large)
+	return refstore.Step{Key: n.key(), Expect: n.version, Put: w}
+}
+
+func (n notice) remove() refstore.Step {
+	return refstore.Step{Key: n.key(), Expect: n.version, Delete: true}
+}
+
+func decodeNotice(e refstore.Entry) (n notice, err error) {
+	if n.holding, n.ref, err = parseKey(e.Key); err != nil || e.Version == refstore.Absent {
+		return n, err
+	}
+	in := wire.NewReader(e.Value)
+	if in.Byte() != rowsFormat {
+		return n, fmt.Errorf("the notice %q: %w", e.Key.Name, wire.ErrMalformed)
+	}
+	n.version, n.stamp, n.large = e.Version, cluster.Epoch(in.Uint()), in.Bool()
+	return n, in.Done()
+}
+
+// row is an owner's ref.
+type row struct {
+	ref         string
+	tip, peeled object.ID
+	// time is when the ref last moved, as in a label.
+	time uint64
+}
+
+func byRef(a, b row) int { return strings.Compare(a.ref, b.ref) }
+
+func rowOf(r *refdb.Record) row { return row{r.Ref(), r.Tip, r.Peeled, timeOf(r)} }
+
+// encodeRows takes them in order of ref, and stores of each name only what differs from the last.
+func encodeRows(rows []row) []byte {
+	w, last := wire.Writer{rowsFormat}, ""
+	w.Len(len(rows))
+	for _, r := range rows {
+		same := 0
+		for same < min(len(last), len(r.ref)) && last[same] == r.ref[same] {
+			same++
+		}
+		w.Uint(uint64(same))
+		w.Text(r.ref[same:])
+		w.Uint(r.time)
+		writeID(&w, r.tip)
+		writeID(&w, r.peeled)
+		last = r.ref
+	}
+	return w
+}
+
+func writeID(w *wire.Writer, id object.ID) {
+	if id.IsZero() {
+		w.Bytes(nil)
+	} else {
+		w.Bytes(id.Format().Bytes(&id))
+	}
+}
+
+// decodeRows takes an empty value for no rows.
+func decodeRows(value []byte) ([]row, error) {
+	if len(value) == 0 {
+		return nil, nil
+	}
+	in, last := wire.NewReader(value), ""
+	if in.Byte() != rowsFormat {
+		return nil, fmt.Errorf("an owner's rows: %w", wire.ErrMalformed)
+	}
+	rows := make([]row, in.Len())
+	for i := range rows {
+		r, same := &rows[i], in.Uint()
+		if same > uint64(len(last)) {
+			return nil, fmt.Errorf("an owner's rows: %w", wire.ErrMalformed)
+		}
+		r.ref, r.time = last[:same]+string(in.Bytes()), in.Uint()
+		copy(r.tip[:], in.Bytes())
+		copy(r.peeled[:], in.Bytes())
+		last = r.ref
+	}
+	return rows, in.Done()
+}
+
+// putRows is the step that replaces an owner's rows, unless they are too many.
+func (h holding) putRows(version refstore.Version, rows []row) (_ refstore.Step, fits bool) {
+	step := refstore.Step{Key: h.rowsKey(), Expect: version, Delete: true}
+	if len(rows) == 0 || len(rows) > MaxRows {
+		return step, len(rows) == 0
+	}
+	slices.SortFunc(rows, byRef)
+	value := encodeRows(rows)
+	if len(value) > maxRowsBytes {
+		return step, false
+	}
+	step.Put, step.Delete = value, false
+	return step, true
+}
