@@ -79,6 +79,7 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 func withHint(calls costs) costs {
 	calls = maps.Clone(calls)
 	calls[indexWrites] += 3
+	calls["refs.swap"] += 2 // the notices
 	return calls
 }
 
