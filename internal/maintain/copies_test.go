@@ -142,7 +142,8 @@ func TestNoLateCopyNamesDeletedPacksThoughTheCompactorsCopyWasLost(t *testing.T)
 				}
 				close(refs.thaw)
 				time.Sleep(time.Second)
-				copies := w.Gateway(shardDown{w.Refs, develop}, w.Packs).Store.RefDB.RecentSharedLines(t.Context(), w.Repo.ID)
+				current, standbys := w.Gateway(shardDown{w.Refs, develop}, w.Packs).Store.RefDB.RecentSharedLines(t.Context(), w.Repo.ID)
+				copies := append(current, standbys...)
 				if len(copies) != 2 {
 					t.Fatalf("there are %d copies", len(copies))
 				}

@@ -100,13 +100,14 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 func (r *Reader) patiently(ctx context.Context, ask func(partial bool) error) error {
 	for began := time.Now(); ; {
 		err := ask(r.Awaited.inVain.Load())
-		if errors.Is(err, refstore.ErrPartial) {
+		isBuilding := errors.Is(err, refstore.ErrBuilding)
+		switch {
+		case errors.Is(err, refstore.ErrPartial):
 			return errNoProof
-		}
-		if !errors.Is(err, refstore.ErrBuilding) || time.Since(began) > maxBuildWait || r.Awaited.inVain.Load() {
-			if errors.Is(err, refstore.ErrUnavailable) {
-				r.Awaited.GiveUp()
-			}
+		case !errors.Is(err, refstore.ErrUnavailable), isBuilding && r.Impatient:
+			return err
+		case !isBuilding, time.Since(began) > maxBuildWait, r.Awaited.inVain.Load():
+			r.Awaited.GiveUp()
 			return err
 		}
 		if refusal := beforeIndexerWait(ctx); refusal != nil || !wait.For(ctx, buildPause) {

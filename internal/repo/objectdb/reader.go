@@ -80,6 +80,8 @@ type Reader struct {
 	SkipLost bool
 	// LostBase, if not nil, returns the content of a delta's base that may have been in a lost pack.
 	LostBase func(context.Context, object.ID) ([]byte, error)
+	// Impatient has a search fail with refstore.ErrBuilding where it would wait for a table.
+	Impatient bool
 	// Awaited may be replaced with one that the other Readers of a request share.
 	Awaited *Awaited
 	packs   packstore.Store

@@ -210,7 +210,7 @@ func NamesIn(set []cache.Entry) []line.Name {
 }
 
 // RecentSharedLines returns the records of the first SharedNames, or their standby copies where a shard is slow.
-func (db *DB) RecentSharedLines(ctx context.Context, repo cluster.RepoID) []*Record {
+func (db *DB) RecentSharedLines(ctx context.Context, repo cluster.RepoID) (current, standbys []*Record) {
 	names := db.SharedNames(ctx, repo)
 	names = names[:min(len(names), MaxSharedLines)]
 	brief, cancel := context.WithTimeout(ctx, timeouts.Probe)
@@ -222,7 +222,8 @@ func (db *DB) RecentSharedLines(ctx context.Context, repo cluster.RepoID) []*Rec
 			unread = append(unread, lineKeys(repo, names[i])...)
 		}
 	}
-	return slices.DeleteFunc(append(records, db.standbys(ctx, unread...)...), func(r *Record) bool { return r == nil || !r.shared() })
+	isPrivate := func(r *Record) bool { return r == nil || !r.shared() }
+	return slices.DeleteFunc(records, isPrivate), slices.DeleteFunc(db.standbys(ctx, unread...), isPrivate)
 }
 
 // SharedLabel is that of every ref whose line is shared. No owner has it, since no credential has an empty name.

@@ -33,7 +33,7 @@ var errClosing = fmt.Errorf("%w: this node is stopping, and cannot search so man
 
 // onSharedLines searches those that the cache remembers.
 func (s *search) onSharedLines(ctx context.Context) error {
-	if s.isAfterACommit() && s.failure == nil { // Its line would have been named.
+	if s.isAfterACommit() { // Its shard has named the line, or else is down.
 		return nil
 	}
 	names := s.reader.RefDB.SharedNames(ctx, s.Repo.ID)

@@ -292,3 +292,41 @@ func TestACommitThatDoesNotExistCostsNoSearchOfTheSharedLines(t *testing.T) {
 }
 
 // unwritable is an index that cannot be written.
+
+func TestAFetchOfACommitWhoseShardIsDownWalksNoOtherLines(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	for i := range 40 {
+		w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		w.share(fmt.Sprint("refs/heads/b", i))
+	}
+	down := w.commit(agents+"down", pushtest.Files{"file": "down"}, base)
+	w.fetcher = fetch.New(w.Gateway(partlyDown{Store: w.Refs, ref: agents + "down"}, w.Packs).Store, fetch.Config{})
+	before := w.Packs.Counts().Reads
+	_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{down}, Done: true})
+	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "did not answer") || reads > 8 {
+		t.Errorf("after %d reads the client was told: %v", reads, err)
+	}
+}
+
+func TestAFetchByIDAsksTheShardsOnlyForWhatTheCacheLacksAndOnlyOnce(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.commit(agents+"sought", pushtest.Files{"file": "a"}, w.edit(trunk, "README", 0))
+	w.crowd()
+	for i, c := range []struct {
+		id       object.ID
+		lose     bool
+		searches int
+	}{{tip, false, 0}, {tip, true, 1}, {tip, false, 0}, {object.ID{1}, false, 1}} {
+		if c.lose {
+			w.Cache.Lose()
+		}
+		w.fetcher = fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{})
+		before := w.Refs.Counts()
+		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{c.id}, Done: true})
+		after := w.Refs.Counts()
+		if isServed := err == nil; isServed != (c.id == tip) || after.Searches-before.Searches != c.searches || isServed && after.Lists > before.Lists {
+			t.Errorf("fetch %d went from %+v to %+v (%v)", i, before, after, err)
+		}
+	}
+}

@@ -2,12 +2,14 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // want is an object that the client asked for, and where it is.
@@ -60,6 +62,13 @@ func (s *session) resolveWants(ctx context.Context) error {
 	search.content = true
 	if err := search.run(ctx, search.likelySteps()...); err != nil || len(search.missing) == 0 {
 		return err
+	}
+	if search.isAfterACommit() && errors.Is(search.failure, refstore.ErrUnavailable) {
+		// Any shard that can has named its lines. To try more on the off chance would only wait for the one that cannot.
+		if err := search.locate(1)(ctx); err != nil || len(search.missing) == 0 {
+			return err
+		}
+		return search.unanswered()
 	}
 	err := search.run(ctx, search.onNotedRefs, search.onListedLines, search.onEverySharedRef, search.locate(1), search.onAllOfFewRefs)
 	if err != nil || len(search.missing) == 0 {

@@ -31,7 +31,9 @@ type stored struct {
 	trunkLine line.ID
 
 	// These say which further lines have been taken in.
-	hasParents, hasTips, widened, hasFormerLines bool
+	hasParents, hasTips, widened, hasFormerLines, hasStandbys bool
+	// blocked is set once a shard has failed the search for a commit. What else is missing is most likely on that commit's line.
+	blocked bool
 	// hopeless is set once the ref, or the pack, that these lines serve is known to lack something. Other refs may be sound.
 	hopeless bool
 	// fixed keeps findEntry to the lines at hand.
@@ -178,7 +180,8 @@ func (s *stored) widen(ctx context.Context) bool {
 		records = append(records, held...)
 		s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })...))
 	}
-	s.addAll(ctx, slices.Concat(records, p.store.RefDB.RecentSharedLines(ctx, p.Repo.ID)))
+	shared, standbys := p.store.RefDB.RecentSharedLines(ctx, p.Repo.ID)
+	s.addAll(ctx, slices.Concat(records, shared, standbys))
 	return true
 }
 
@@ -308,37 +311,62 @@ func (s *stored) restsOnLoss(ctx context.Context, root objectdb.Root) bool {
 	return s.damaged && root.RestsOnLoss(ctx)
 }
 
-// findRoot looks for a commit or tag: on the lines at hand, then by objectdb's search, and last on the lines nearby, which may
-// make up for a store that is silent. It looks on past a copy that rests on a lost pack, unless that is
-// to be salvaged, or is on the ref's own line or trunk's.
+// findRoot looks for a commit or tag: on the lines at hand, and then by objectdb's search. It looks on past a copy that rests on a
+// lost pack, unless that is to be salvaged, or is on the ref's own line or trunk's.
+//
+// That search tries every line that the shards can name, so only these are left. If a table is being built, the lines nearby
+// may spare the push a wait for it. If a shard is down, its shared lines have standby copies.
 func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
-	locate := func(ctx context.Context) bool {
+	var doubt error
+	locate := func(impatient bool) bool {
 		if s.isStranded(ctx) {
 			return false
 		}
 		if errors.Is(s.failure, refstore.ErrUnavailable) {
 			s.reader.Awaited.GiveUp() // Each proof would take as long to fail.
 		}
+		s.reader.Impatient = impatient
 		root, found, err := s.reader.LocateRoot(ctx, id)
+		s.reader.Impatient = false
 		if found {
 			err = s.add(ctx, root.Line.Line)
 		}
-		s.note(err)
+		if doubt = err; !impatient || !errors.Is(err, refstore.ErrBuilding) {
+			s.note(err)
+		}
 		return found && err == nil
 	}
+	isBuilding := func() bool { return errors.Is(doubt, refstore.ErrBuilding) }
 	root, found, err := s.rootIn(ctx, s.scope, id)
-	for _, addMore := range []func(context.Context) bool{locate, s.widen} {
+	for _, addMore := range []func() bool{
+		func() bool { return locate(true) },
+		func() bool { return isBuilding() && s.widen(ctx) },
+		func() bool { return isBuilding() && locate(false) },
+		func() bool { return errors.Is(doubt, refstore.ErrUnavailable) && s.addStandbys(ctx) },
+	} {
 		if err != nil || found && (s.push.salvaging || !s.restsOnLoss(ctx, root) || s.isOwnOrTrunk(root.Line.ID)) {
 			break
 		}
-		if addMore(ctx) {
+		if addMore() {
 			root, found, err = s.rootIn(ctx, s.scope, id)
 		}
 	}
 	if !found && err == nil {
+		s.blocked = s.blocked || errors.Is(doubt, refstore.ErrUnavailable)
 		return objectdb.Root{}, false, s.failure
 	}
 	return root, found, err
+}
+
+// addStandbys takes in the shared lines of the shards that do not answer. It reports false if it did so before.
+func (s *stored) addStandbys(ctx context.Context) bool {
+	if s.hasStandbys || s.isStranded(ctx) {
+		return false
+	}
+	s.hasStandbys = true
+	_, standbys := s.push.store.RefDB.RecentSharedLines(ctx, s.push.Repo.ID)
+	s.addAll(ctx, standbys)
+	return true
 }
 
 func (s *stored) isOwnOrTrunk(id line.ID) bool {
@@ -354,6 +382,9 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 	}
 	if !found && err == nil && s.addParents(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
+	}
+	if !found && err == nil && s.blocked {
+		return e, false, s.failure
 	}
 	if !found && err == nil && s.widen(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
