@@ -24,6 +24,8 @@ type Query struct {
 	Limit int
 	// OwnLimit, if it is higher, takes the place of Limit when the caller's own credential reaches that by itself.
 	OwnLimit int
+	// Most, if set, leaves out each other credential that has more refs than that in one shard.
+	Most int
 	// Partial does without the shards that are slow or down. If there are any, the answer comes with refstore.ErrPartial.
 	Partial bool
 }
@@ -55,7 +57,8 @@ func List(ctx context.Context, db *refdb.DB, q Query) (Owned, error) {
 func list(ctx context.Context, db *refdb.DB, q Query) (owned Owned, _ error) {
 	caller := labelOf(q.Caller)
 	found, short := db.Labelled(ctx, refstore.LabelQuery{
-		Repo: q.Repo, Name: caller.Name, Group: caller.Group, Within: &q.Within, Limit: q.Limit, Reserved: q.Limit, Partial: q.Partial,
+		Repo: q.Repo, Name: caller.Name, Group: caller.Group, Within: &q.Within, Limit: q.Limit, Reserved: q.Limit,
+		Most: q.Most, Partial: q.Partial,
 	})
 	if short != nil && !errors.Is(short, refstore.ErrPartial) {
 		return Owned{}, short

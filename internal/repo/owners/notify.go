@@ -147,7 +147,7 @@ func (n *Notifier) suitsWideNotice(ctx context.Context, at places, b burst) bool
 	}
 	return slices.ContainsFunc(n.db.Store().Read(ctx, queries...), func(r refstore.Result) bool {
 		wide, _ := decodeNotice(r.Entry) // Narrow notices are always right.
-		return wide.large
+		return wide.size > small
 	})
 }
 

@@ -126,8 +126,18 @@ type notice struct {
 	ref     string
 	version refstore.Version
 	stamp   cluster.Epoch
-	large   bool
+	// size is that of a wide notice's owner, when it was last counted.
+	size size
 }
+
+// size is how many refs an owner has.
+type size byte
+
+const (
+	small size = iota // Its rows would fit, or it has not been counted.
+	large
+	huge // It has over MaxOthers.
+)
 
 func (n notice) key() refstore.Key { return n.holding.key(refstore.KindNotice, n.ref) }
 
@@ -137,7 +147,7 @@ func (n notice) exists() bool { return n.version != refstore.Absent }
 func (n notice) put() refstore.Step {
 	w := wire.Writer{rowsFormat}
 	w.Uint(uint64(n.stamp))
-	w.Bool(n.large)
+	w.Byte(byte(n.size))
 	return refstore.Step{Key: n.key(), Expect: n.version, Put: w}
 }
 
@@ -153,7 +163,7 @@ func decodeNotice(e refstore.Entry) (n notice, err error) {
 	if in.Byte() != rowsFormat {
 		return n, fmt.Errorf("the notice %q: %w", e.Key.Name, wire.ErrMalformed)
 	}
-	n.version, n.stamp, n.large = e.Version, cluster.Epoch(in.Uint()), in.Bool()
+	n.version, n.stamp, n.size = e.Version, cluster.Epoch(in.Uint()), size(in.Byte())
 	return n, in.Done()
 }
 

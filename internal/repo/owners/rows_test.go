@@ -225,6 +225,22 @@ func TestNoTokenFillsOrBlocksAnothersListing(t *testing.T) {
 	}
 }
 
+func TestAPushIsShownAnEarlierTokensRefsUnlessTheyAreTooManyToList(t *testing.T) {
+	set(t, &MaxRows, 10)
+	set(t, &MaxOthers, 20)
+	for _, shards := range []int{1, 3} {
+		w, renewed, branches := newWorld(t, shards), refdb.Owner{Credential: "new", Person: "ann"}, numbered("b", 21)
+		w.push(ann, branches[:20]...)
+		w.settle()
+		w.want(renewed, branches[:20]...)
+		w.push(ann, branches[20])
+		w.want(renewed)
+		w.settle()
+		w.want(renewed)
+		w.want(ann, branches...)
+	}
+}
+
 func TestTooManyCredentialsUnderANameStopNoneInAnOutage(t *testing.T) {
 	w, mine := newWorld(t, 3), numbered("mine", 10)
 	w.push(ann, mine...)

@@ -231,10 +231,10 @@ func (h holding) isFor(label refstore.Label) bool {
 // settleWide counts the refs of an owner that has a wide notice. A large one's other notices are folded into that.
 func (p *pass) settleWide(ctx context.Context, in inbox) (err error) {
 	wide := in.wide
-	if wide.large && wide.stamp == 0 && len(in.notices) == 0 {
+	if wide.size > small && wide.stamp == 0 && len(in.notices) == 0 {
 		return nil // Nothing has changed since it was counted.
 	}
-	if wide, err = p.recount(ctx, wide, in.watermark); err != nil || !wide.large {
+	if wide, err = p.recount(ctx, wide, in.watermark); err != nil || wide.size == small {
 		return err
 	}
 	for some := range slices.Chunk(in.notices, noticesPerTxn) {
@@ -265,7 +265,8 @@ func (p *pass) recount(ctx context.Context, wide notice, watermark cluster.Epoch
 		return wide, err
 	}
 	step, fits := wide.putRows(stored.Version, rows)
-	switch next.large = !fits; {
+	next.size = sizeOf(rows, fits)
+	switch {
 	case fits && next.stamp == 0:
 		_, err = p.swap(ctx, 0, step, wide.remove())
 	case next == wide:
@@ -275,6 +276,16 @@ func (p *pass) recount(ctx context.Context, wide notice, watermark cluster.Epoch
 		next.version, err = p.swap(ctx, 0, step, next.put())
 	}
 	return next, err
+}
+
+func sizeOf(rows []row, fit bool) size {
+	switch {
+	case fit:
+		return small
+	case len(rows) <= MaxOthers:
+		return large
+	}
+	return huge
 }
 
 // raise lifts every slot's watermark to one that some slot has reached.
@@ -289,9 +300,9 @@ func (p *pass) raise(ctx context.Context, watermark cluster.Epoch) (err error) {
 	return err
 }
 
-// listRows asks the owner tables for an owner's rows, or for one more than fit.
+// listRows asks the owner tables for an owner's rows, or for enough to show that it is huge.
 func (h holding) listRows(ctx context.Context, db *refdb.DB) (rows []row, _ error) {
-	for _, most := range []int{min(usualRefs, MaxRows+1), MaxRows + 1} {
+	for _, most := range []int{usualRefs, max(MaxRows, MaxOthers) + 1} {
 		found, err := db.Labelled(ctx, refstore.LabelQuery{
 			Repo: h.repo, Name: h.name, Group: h.group, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: most, Reserved: most,
 		})

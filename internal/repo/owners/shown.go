@@ -19,7 +19,7 @@ import (
 var (
 	// MaxOwn is that of the refs of the caller's own credential.
 	MaxOwn = 50_000
-	// MaxOthers is as far as other credentials that are too large for rows may fill it.
+	// MaxOthers is as far as other credentials that are too large for rows may fill it. A push is not shown one that has more by itself.
 	MaxOthers = 10_000
 )
 
@@ -74,7 +74,7 @@ func Shown(ctx context.Context, db *refdb.DB, req Request) (Listing, error) {
 	}
 	if errors.Is(rowsErr, errTooLong) { // No other credential may stop the caller's.
 		known, rowsErr = req.readRows(ctx, db, new(labelOf(req.Caller).Group))
-		known.lacksSome = true
+		known.lacksOthers = true
 	}
 	switch {
 	case rowsErr == nil && !known.lacksOwn:
@@ -94,15 +94,28 @@ func Shown(ctx context.Context, db *refdb.DB, req Request) (Listing, error) {
 type known struct {
 	own, others []row
 	doubtful    []string
-	// Some credentials have wide notices, and so may have refs that are not named here. Those of the caller's own count as lacksOwn.
-	// Those of others count as lacksSome, and also as lacksSmall unless they are known to be large.
-	lacksOwn, lacksSome, lacksSmall bool
+	// Some credentials have wide notices, and so may have refs that are not named here. They are the caller's own, others
+	// that are huge, or the rest.
+	lacksOwn, lacksHuge, lacksOthers bool
 }
 
-// suffices reports whether the owner tables have nothing to add, and would cost no less. A push does without large strangers.
+// suffices reports whether the owner tables have nothing to add, and would cost no less. A push does without huge strangers.
 func (k known) suffices(req Request) bool {
-	lacksOthers := k.lacksSmall || k.lacksSome && !req.ForPush
+	lacksOthers := k.lacksOthers || k.lacksHuge && !req.sparesHuge()
 	return !k.lacksOwn && !lacksOthers && len(k.doubtful) <= maxDoubtful
+}
+
+func (req Request) sparesHuge() bool { return req.ForPush && !req.Shared }
+
+func (k *known) lack(isOwn bool, s size) {
+	switch {
+	case isOwn:
+		k.lacksOwn = true
+	case s == huge:
+		k.lacksHuge = true
+	default:
+		k.lacksOthers = true
+	}
 }
 
 func (req Request) readRows(ctx context.Context, db *refdb.DB, only *uint32) (k known, _ error) {
@@ -120,8 +133,7 @@ func (req Request) readRows(ctx context.Context, db *refdb.DB, only *uint32) (k 
 			continue
 		}
 		if a.wide || b.wide {
-			isLarge := a.large || b.large
-			k.lacksOwn, k.lacksSome, k.lacksSmall = k.lacksOwn || isOwn, k.lacksSome || !isOwn, k.lacksSmall || !isLarge
+			k.lack(isOwn, max(a.size, b.size))
 			continue
 		}
 		sure, doubtful, err := agree(a, b)
@@ -143,7 +155,7 @@ func (req Request) readRows(ctx context.Context, db *refdb.DB, only *uint32) (k 
 
 // resolve reads the records of the refs that are in doubt.
 func (req Request) resolve(ctx context.Context, db *refdb.DB, k known) (Listing, error) {
-	listing, caller := Listing{Crowded: k.lacksSome && !req.Shared}, labelOf(req.Caller)
+	listing, caller := Listing{Crowded: (k.lacksHuge || k.lacksOthers) && !req.Shared}, labelOf(req.Caller)
 	for _, result := range readRefs(ctx, db, req.Repo, k.doubtful, refstore.Query{Partial: req.ForPush}) {
 		if req.ForPush && isDown(ctx, result.Err) {
 			listing.Unread = append(listing.Unread, result.Key.Name)
@@ -198,6 +210,9 @@ func (req Request) askTables(ctx context.Context, db *refdb.DB, partial bool) (L
 	q := Query{Repo: req.Repo, Caller: req.Caller, Within: req.Within, Limit: MaxOthers + 1, OwnLimit: MaxOwn + 1, Partial: partial}
 	if req.Shared {
 		q.Limit, q.OwnLimit = sharedRefs, 0
+	}
+	if req.sparesHuge() {
+		q.Most = MaxOthers
 	}
 	owned, err := List(ctx, db, q)
 	if owned.Own > MaxOwn {

@@ -25,7 +25,8 @@ type copied struct {
 	rows    []byte
 	noticed []string
 	// wide says that it has a wide notice.
-	wide, large bool
+	wide bool
+	size size
 }
 
 // view is what one place has, by the groups of the owners' labels.
@@ -81,7 +82,7 @@ func viewOf(rows, notices []refstore.Entry) (view, error) {
 		}
 		c := v[n.group]
 		if n.ref == allRefs {
-			c.wide, c.large = true, n.large
+			c.wide, c.size = true, n.size
 		} else {
 			c.noticed = append(c.noticed, n.ref)
 		}

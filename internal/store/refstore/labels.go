@@ -34,6 +34,8 @@ type LabelQuery struct {
 	// Limit is the most refs to return. The latest Reserved of one Group are sure of a place.
 	Limit, Reserved int
 	Group           uint32
+	// Most, if set, leaves out any other group that has more refs of the name than that in one shard.
+	Most int
 	// Partial is as for a Range: the refs of the shards that answer come with ErrPartial.
 	Partial bool
 	// HeadBytes, if set, cuts each value to that length.

@@ -200,17 +200,22 @@ func (m *Memory) Labelled(_ context.Context, q LabelQuery) (found []Labelled, _ 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Labelled++
+	sizes := map[uint32]int{}
 	for key, entry := range m.entries {
-		if !(Range{Kind: KindRef, Repo: q.Repo}).Contains(key) || !q.Within.Contains(key.Name) {
+		if !(Range{Kind: KindRef, Repo: q.Repo}).Contains(key) {
 			continue
 		}
 		for _, label := range m.Labeler(entry) {
 			if label.Name == q.Name {
 				found = append(found, Labelled{entry.Head(q.HeadBytes), label})
+				sizes[label.Group]++
 			}
 		}
 	}
-	return q.Choose(found), nil
+	return q.Choose(slices.DeleteFunc(found, func(ref Labelled) bool {
+		isTooLarge := q.Most > 0 && sizes[ref.Label.Group] > q.Most
+		return !q.Within.Contains(ref.Key.Name) || isTooLarge && ref.Label.Group != q.Group
+	})), nil
 }
 
 // CheckLabels implements Store. A Memory keeps no table that could be wrong.

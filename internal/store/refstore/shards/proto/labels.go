@@ -35,6 +35,7 @@ func (q *LabelQuery) Fields(c *message.Codec) {
 	message.Int(c, 6, &q.Group)
 	message.Int(c, 7, &q.HeadBytes)
 	message.Int(c, 8, &q.Depth)
+	message.Int(c, 9, &q.Most)
 }
 
 func labelledFields(refs *[]refstore.Labelled, c *message.Codec) {

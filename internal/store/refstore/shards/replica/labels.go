@@ -18,8 +18,19 @@ import (
 // millions in thousands of groups, so it looks no deeper into each than it takes to fill the answer (I7).
 func findLabelled(rows tables.Rows, q proto.LabelQuery, owned *cluster.SlotSet) []refstore.Labelled {
 	counts := func(key refstore.Key) bool { return q.Within.Contains(key.Name) && owned.Has(key.Slot()) }
+	own := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name, Group: q.Group})[:proto.RowGroupEnd]
+	tooLarge := map[string]bool{}
+	isOther := func(group []byte) bool {
+		if bytes.Equal(group, own) {
+			return false
+		}
+		if _, known := tooLarge[string(group)]; !known && q.Most > 0 {
+			tooLarge[string(group)] = exceeds(rows(group, group), q.Most)
+		}
+		return !tooLarge[string(group)]
+	}
 	for depth := 1; ; depth = min(4*depth, q.Depth) {
-		found, more := latestOfEachGroup(rows, q, depth, counts)
+		found, more := latestOfEachGroup(rows, q, depth, own, isOther, counts)
 		distinct := make(map[string]bool, len(found))
 		for _, ref := range found {
 			distinct[ref.Key.Name] = true
@@ -31,9 +42,20 @@ func findLabelled(rows tables.Rows, q proto.LabelQuery, owned *cluster.SlotSet) 
 	}
 }
 
+func exceeds(rows iter.Seq[[]byte], most int) bool {
+	for range rows {
+		if most--; most < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // latestOfEachGroup returns so many refs of each group that could have a place, beside the reserved ones. It reports whether
 // some group may have more.
-func latestOfEachGroup(rows tables.Rows, q proto.LabelQuery, depth int, counts func(refstore.Key) bool) (found []refstore.Labelled, more bool) {
+func latestOfEachGroup(
+	rows tables.Rows, q proto.LabelQuery, depth int, own []byte, isOther func(group []byte) bool, counts func(refstore.Key) bool,
+) (found []refstore.Labelled, more bool) {
 	take := func(group []byte, most int) (taken int) {
 		for row := range rows(group, group) {
 			if ref := proto.DecodeRow(row); counts(ref.Key) {
@@ -46,11 +68,10 @@ func latestOfEachGroup(rows tables.Rows, q proto.LabelQuery, depth int, counts f
 		}
 		return taken
 	}
-	own := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name, Group: q.Group})[:proto.RowGroupEnd]
 	take(own, min(depth+q.Reserved, q.Depth))
 	groups := 0
 	for group := range distinct(rows, own[:proto.RowNameEnd], proto.RowGroupEnd) {
-		if !bytes.Equal(group, own) && take(group, depth) > 0 {
+		if isOther(group) && take(group, depth) > 0 {
 			groups++
 		}
 		if groups == q.Limit {
