@@ -35,6 +35,8 @@ type Repo struct {
 	Namespaces []string `json:"namespaces,omitempty"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
 	Rules []Rule `json:"rules,omitempty"`
+	// ContentRules say what updates may bring.
+	ContentRules []ContentRule `json:"content_rules,omitempty"`
 	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
 	LogRetention time.Duration `json:"log_retention,omitempty"`
 	Webhooks     []Webhook     `json:"webhooks,omitempty"`

@@ -46,7 +46,9 @@ func (n *node) startGateway(ctx context.Context) error {
 	n.background(compactions.Run)
 
 	forwarder := &forward.Forwarder{Catalog: n.catalog, RefDB: n.refDB, Leaders: n.refs, Client: n.client, Server: n.server, Self: n.self}
-	pusher := push.New(n.objectDB, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Forwarder: forwarder})
+	pusher := push.New(n.objectDB, push.Config{
+		Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Forwarder: forwarder, Violations: &n.violations,
+	})
 	serveSigners(n.server, n.checker().ConfirmSigner)
 	n.lander = mergequeue.New(mergequeue.Config{
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: n.quotas, Client: n.client, Server: n.server,
@@ -70,7 +72,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		Forwarder:       forwarder,
 		Lander:          n.lander,
 		Fetcher:         n.fetcher.Load(),
-		Activity:        activity.New(n.catalog, n.client, n.server),
+		Activity:        activity.New(n.catalog, n.client, n.server, &n.violations),
 	})
 	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
 	checker.Replace, checker.ReadSmall, checker.MaxLag = n.packNodes.CopyTo, n.packNodes.ReadSmall, 10*time.Second

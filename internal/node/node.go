@@ -29,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -81,6 +82,7 @@ type node struct {
 	fetcher     atomic.Pointer[fetch.Fetcher]
 	tokens      atomic.Pointer[auth.Checker]
 	lander      *mergequeue.Lander
+	violations  rules.Log
 	quotas      *quota.Meter
 	// reposOpened is closed once objectDB is set.
 	reposOpened chan struct{}

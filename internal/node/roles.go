@@ -186,7 +186,7 @@ func (n *node) openRepositories(context.Context) error {
 
 func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
-		pusher := push.New(n.objectDB, push.Config{ScratchDir: n.path(scratchDir)})
+		pusher := push.New(n.objectDB, push.Config{ScratchDir: n.path(scratchDir), Violations: &n.violations})
 		worker := maintain.New(maintain.Config{
 			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Attest: n.catalog.Attest, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
 			Queues: mergequeue.New(mergequeue.Config{

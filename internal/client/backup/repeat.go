@@ -74,6 +74,7 @@ func (r *restore) checkKept(ctx context.Context, repo cluster.RepoID) error {
 func chosenOf(settings []byte) []byte {
 	repo := decodeSettings(settings)
 	chosen := cluster.Repo{Trunk: repo.Trunk, Listing: repo.Listing, Rules: repo.Rules, LogRetention: repo.LogRetention}
+	chosen.ContentRules = repo.ContentRules
 	for _, hook := range repo.Webhooks {
 		hook.Off, hook.Origin = true, "" // Switching it on sets these.
 		chosen.Webhooks = append(chosen.Webhooks, hook)

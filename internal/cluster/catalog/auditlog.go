@@ -67,6 +67,7 @@ func auditedRepo(repo *cluster.Repo) json.RawMessage {
 	for _, hook := range repo.Webhooks {
 		shown.Webhooks = append(shown.Webhooks, hook.Logged())
 	}
+	_ = shown.EditServices(func(service cluster.Webhook) (cluster.Webhook, error) { return service.Logged(), nil })
 	return encode(shown)
 }
 

@@ -38,6 +38,9 @@ func (c *Catalog) sealRepos(draft *cluster.State) (err error) {
 	for _, repo := range draft.Repos {
 		repo.LandingKey.Retire()
 		repo.LandingKey.Trust(signer)
+		if err := repo.EditServices(keys.SealWebhook); err != nil {
+			return err
+		}
 		for i, hook := range repo.Webhooks {
 			if repo.Webhooks[i], err = keys.SealWebhook(hook); err != nil {
 				return err
@@ -181,10 +184,16 @@ func (s *Status) noteRotation(pongs []*pong) {
 	}
 }
 
-// noteSealedAway names the webhooks that a fresh secret has stopped.
+// noteSealedAway names the webhooks and rules that a fresh secret has stopped.
 func (s *Status) noteSealedAway(state *cluster.State, keys auth.Keys) {
 	for _, name := range slices.Sorted(maps.Keys(state.Repos)) {
 		repo := state.Repos[name]
+		for _, rule := range repo.ContentRules {
+			if _, err := keys.OpenWebhook(rule.Ask); errors.Is(err, auth.ErrSealedAway) && repo.Served() {
+				s.note(Healthy, "The rule %s lost its service's URL and secret with the cluster's former secret, and lets nothing pass. "+
+					"Run `coppice rule add %s %[1]s --replace --ask URL --secret SECRET`, with its other options.", rule.Name, name)
+			}
+		}
 		for _, hook := range repo.Webhooks {
 			if _, err := keys.OpenWebhook(hook); errors.Is(err, auth.ErrSealedAway) && repo.Served() {
 				s.note(Healthy, "The webhook to %s lost its URL and secret with the cluster's former secret, and its events wait. "+

@@ -105,7 +105,7 @@ func (s Repairer) part(ctx context.Context, repo *cluster.Repo, directory, ref s
 		return false, errors.New("both are protected")
 	}
 	req := push.Request{
-		Repo: repo, Pusher: recoveryPusher, Admin: true, Lenient: true,
+		Repo: repo, Pusher: recoveryPusher, Admin: true, Import: push.Import{Lenient: true}, Rename: push.Rename{SetsAside: true},
 		Nearby: func(context.Context) []string { return []string{aside.Ref()} },
 		// The copy may take long, and meanwhile someone may protect the one ref or delete the other.
 		Recheck: func(ctx context.Context, watermark int64) (*cluster.State, error) {

@@ -64,15 +64,23 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 	return described, err
 }
 
-// settingsOf opens a repository's webhooks, since a backup must restore under any secret.
-func (s *Service) settingsOf(repo cluster.Repo) ([]byte, error) {
+// settingsOf opens a repository's webhooks and services, since a backup must restore under any secret.
+func (s *Service) settingsOf(repo cluster.Repo) (_ []byte, err error) {
+	open := func(hook cluster.Webhook) (cluster.Webhook, error) {
+		opened, err := s.Store.Keys().OpenWebhook(hook)
+		if errors.Is(err, auth.ErrSealedAway) {
+			return hook, nil
+		}
+		return opened, err
+	}
 	repo.Webhooks = slices.Clone(repo.Webhooks)
 	for i, hook := range repo.Webhooks {
-		if opened, err := s.Store.Keys().OpenWebhook(hook); err == nil {
-			repo.Webhooks[i] = opened
-		} else if !errors.Is(err, auth.ErrSealedAway) {
+		if repo.Webhooks[i], err = open(hook); err != nil {
 			return nil, err
 		}
+	}
+	if err := repo.EditServices(open); err != nil {
+		return nil, err
 	}
 	return json.Marshal(repo)
 }

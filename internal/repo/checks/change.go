@@ -86,6 +86,8 @@ type Change struct {
 	Seconders []Seconder `json:"seconders,omitempty"`
 	// Held, if set, says why the Credential cannot vouch for the change. It waits until someone pushes it again.
 	Held string `json:"held,omitempty"`
+	// Passed is a rules.Passed: the rules on content that its commits have passed.
+	Passed string `json:"passed,omitempty"`
 
 	Stage Stage `json:"stage"`
 	// Candidate is the latest that was made for the change, or nil if it needs one. The change is number Place in that,

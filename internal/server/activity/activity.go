@@ -13,6 +13,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -59,45 +60,55 @@ type Monitor struct {
 }
 
 // New returns a Monitor, which answers other nodes on server.
-func New(catalog cluster.Source, client *rpc.Client, server *rpc.Server) *Monitor {
+func New(catalog cluster.Source, client *rpc.Client, server *rpc.Server, violations *rules.Log) *Monitor {
 	m := &Monitor{catalog: catalog, client: client}
 	rpc.HandleJSON(server, methodSample, func(context.Context, struct{}) (sample, error) { return m.meter.sample() })
+	rpc.HandleJSON(server, methodViolations, func(_ context.Context, repo cluster.RepoID) ([]rules.Violation, error) {
+		return violations.Latest(repo), nil
+	})
 	return m
 }
 
-// Report asks every gateway what it is doing, and every worker, since those run the queues of checked branches.
+// Report asks what the nodes are doing.
 func (m *Monitor) Report(ctx context.Context) Report {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
-	var (
-		mu     sync.Mutex
-		asking panics.Group
-		total  = sample{Waits: map[string]float64{}}
-	)
+	total := sample{Waits: map[string]float64{}}
+	total.Silent = askAll(ctx, m, methodSample, struct{}{}, func(roles cluster.Roles, s sample) {
+		if roles.Has(cluster.RoleGateway) {
+			total.Gateways++
+		}
+		total.add(s, 1)
+	})
+	total.PushP50, total.PushP99 = total.quantile(0.5), total.quantile(0.99)
+	total.HotRefs = hottest(total.HotRefs, hotRefCount)
+	return total.Report
+}
+
+// askAll calls every gateway, and every worker, since those run the queues of checked branches. It shows take one answer
+// at a time, and returns how many nodes gave none.
+func askAll[Answer any](ctx context.Context, m *Monitor, method rpc.Method, question any, take func(cluster.Roles, Answer)) (silent int) {
+	var mu sync.Mutex
+	var asking panics.Group
 	asking.SetLimit(maxAsking)
 	for _, node := range m.catalog.State().Nodes {
 		if node.Roles&(cluster.RoleGateway|cluster.RoleWorker) == 0 || node.Dead {
 			continue
 		}
 		asking.Go(func() error {
-			s, err := rpc.CallJSON[sample](ctx, m.client, node.Addr, methodSample, struct{}{})
+			answer, err := rpc.CallJSON[Answer](ctx, m.client, node.Addr, method, question)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				total.Silent++
-				return nil
+				silent++
+			} else {
+				take(node.Roles, answer)
 			}
-			if node.Roles.Has(cluster.RoleGateway) {
-				total.Gateways++
-			}
-			total.add(s, 1)
 			return nil
 		})
 	}
 	_ = asking.Wait() // those that failed are counted
-	total.PushP50, total.PushP99 = total.quantile(0.5), total.quantile(0.99)
-	total.HotRefs = hottest(total.HotRefs, hotRefCount)
-	return total.Report
+	return silent
 }
 
 // hottest adds up the entries for each ref, and returns the n with most attempts.

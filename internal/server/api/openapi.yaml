@@ -89,6 +89,65 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/HiddenRepo" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/rules:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+    get:
+      operationId: listRules
+      summary: List the rules on content
+      responses:
+        "200":
+          description: The rules
+          content:
+            application/json:
+              schema: { type: object, required: [rules], properties: { rules: { type: array, items: { $ref: "#/components/schemas/ContentRule" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: addRule
+      summary: Add a rule on content, unless a different one has its name (admin)
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ContentRule" } } }
+      responses:
+        "200": { description: The rule, content: { application/json: { schema: { $ref: "#/components/schemas/ContentRule" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/rules/{name}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { name: name, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: replaceRule
+      summary: Add a rule on content, or replace the one that has its name (admin)
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ContentRule" } } }
+      responses:
+        "200": { description: The rule, content: { application/json: { schema: { $ref: "#/components/schemas/ContentRule" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeRule
+      summary: Remove a rule on content (admin)
+      responses:
+        "200": { description: The rule, content: { application/json: { schema: { $ref: "#/components/schemas/ContentRule" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/violations:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+    get:
+      operationId: listViolations
+      summary: List the last 100 updates that broke a rule on content, as far as running nodes remember (admin)
+      responses:
+        "200":
+          description: The violations, newest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [violations, silent]
+                properties:
+                  violations: { type: array, items: { $ref: "#/components/schemas/Violation" } }
+                  silent: { type: integer, description: How many nodes did not answer. }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/webhooks:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -1170,6 +1229,44 @@ components:
       required: [settings]
       properties:
         settings: { type: array, items: { $ref: "#/components/schemas/Setting" } }
+    ContentRule:
+      type: object
+      description: It has exactly one of max_file_bytes, secrets, deny_paths, message, signed_by and ask.
+      required: [name]
+      properties:
+        id: { type: string, description: The server makes a new one for each version of the rule. }
+        name: { type: string }
+        kind: { $ref: "#/components/schemas/RuleKind" }
+        refs: { type: array, items: { type: string }, description: Patterns for the only refs that it binds. By default it binds all. }
+        except: { type: array, items: { type: string }, description: Patterns for the names of the credentials that it exempts. }
+        log_only: { type: boolean }
+        max_file_bytes: { type: integer, format: int64 }
+        secrets: { type: boolean }
+        deny_paths: { type: array, items: { type: string } }
+        message: { type: string, description: A regular expression that each commit's message must match. }
+        signed_by: { type: string, description: "SSH public keys, one to a line, and armored OpenPGP public keys." }
+        ask:
+          type: object
+          required: [url]
+          properties:
+            url: { type: string, description: Only its scheme and host are shown. }
+            secret: { type: string, description: It is never shown. }
+    RuleKind: { type: string, enum: [size, secrets, paths, messages, signatures, service], description: The server sets it. }
+    Violation:
+      type: object
+      required: [rule, kind, message, time, ref, credential]
+      properties:
+        rule: { type: string }
+        kind: { $ref: "#/components/schemas/RuleKind" }
+        log_only: { type: boolean, description: The update was not refused. }
+        undecided: { type: boolean, description: The operator's service gave no verdict. }
+        commit: { type: string }
+        path: { type: string }
+        message: { type: string }
+        time: { type: string, format: date-time }
+        ref: { type: string, description: It is empty for a file in Git LFS. }
+        credential: { type: string }
+        user: { type: string }
     Webhook:
       type: object
       required: [url]

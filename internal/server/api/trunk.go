@@ -149,6 +149,7 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 		repo.Trunk = cluster.DefaultTrunk // A branch that only stood in has left trunk's rule there.
 	}
 	repo.TrunkUnsettled = false
+	repo.ExtendContentRules(trunk)
 	old := repo.RuleFor(repo.Trunk)
 	isOwn := old.Refs == cluster.Pattern(repo.Trunk)
 	governsBoth := repo.RuleFor(trunk).Refs == old.Refs

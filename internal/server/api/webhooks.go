@@ -113,8 +113,7 @@ func settleWebhook(hook *cluster.Webhook) error {
 	hook.Origin = strings.TrimSuffix(hook.Origin, "/")
 	for name, address := range map[string]string{"URL": hook.URL, "origin": hook.Origin} {
 		parsed, err := url.Parse(address)
-		isWeb := err == nil && slices.Contains([]string{"http", "https"}, parsed.Scheme)
-		if !isWeb || parsed.Hostname() == "" {
+		if err != nil || !isWebAddress(parsed) {
 			return invalid("the %s is not an address that begins with http:// or https://", name) // It may hold a token, and this is logged.
 		}
 	}

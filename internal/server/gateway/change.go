@@ -76,7 +76,8 @@ func (g *Gateway) CopyTrunk(ctx context.Context, c *Call, trunk *refdb.Record, t
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
 	defer c.permits.end()
 	update, result := ch.updates[0], g.update(ctx, &c.permits, ch)[0]
-	if push.ReasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
+	byRule := push.ReasonOf(result.Err) == push.Policy || push.ReasonOf(result.Err) == push.Rule
+	if byRule && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
 	if c.Repo.TrunkUnsettled && ch.renamed == nil {

@@ -34,6 +34,9 @@ func (g *Gateway) lfsUpload(w http.ResponseWriter, r *http.Request, c *Call) err
 	case size > lfsdb.MaxFileBytes:
 		return errLFSFileSize
 	}
+	if err := g.Pusher.JudgeUpload(c.Repo, c.Who.Name, c.Who.Person(), file); err != nil {
+		return err
+	}
 	control := withoutWriteDeadline(w)
 	if err := c.permits.upload(ctx); err != nil {
 		return err

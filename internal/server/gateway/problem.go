@@ -73,6 +73,7 @@ var refusalStatuses = map[push.Reason]int{
 	push.Unlisted: http.StatusConflict,
 	push.Exists:   http.StatusConflict,
 	push.Policy:   http.StatusForbidden,
+	push.Rule:     http.StatusForbidden,
 	push.Busy:     http.StatusTooManyRequests,
 }
 

@@ -141,7 +141,7 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 	}
 	var bill bill
 	bill.add(&waiter{change: c, result: result}, b.madeBytes)
-	err = a.publish(ctx, b, queued.Candidate, &bill)
+	err = a.publish(ctx, b, c.ref, queued.Candidate, &bill)
 	bill.charge(a.config.Quotas)
 	if err != nil {
 		return result, err
@@ -188,6 +188,7 @@ func (c *change) record(l *landing) *checks.Change {
 		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: recordedSubject(offered),
 		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options,
 		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: offered.Tree, Compared: true,
+		Passed: string(c.passed),
 	}
 	for _, pushed := range l.todo {
 		queued.Commits = append(queued.Commits, pushed.id)

@@ -116,7 +116,7 @@ func (a allowance) spend(ctx context.Context, caller admit.Caller, work func(con
 func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int, a allowance) error {
 	const ratio, lookupBytes = 16, 1 << 20
 	limits := budget.Push
-	limits.WorkBytes, limits.WorkRatio = a.workBytes+int64(ratio*madeBytes+lookupBytes*(len(req.Steps)+1)), ratio
+	limits.WorkBytes, limits.WorkRatio = a.workBytes+int64(ratio*madeBytes+lookupBytes*max(len(req.Steps), 1)), ratio
 	ctx, spending := budget.Start(ctx, budget.Request{Limits: limits})
 	defer spending.End()
 	err := l.config.Pusher.Push(ctx, req)[0].Err

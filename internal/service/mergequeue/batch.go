@@ -46,6 +46,11 @@ type batch struct {
 
 func (b *batch) isFull() bool { return b.madeBytes >= maxMadeBytes || b.bringsCopy }
 
+// merges describes the batch to the push that is to store it.
+func (b *batch) merges(branch string) push.Merges {
+	return push.Merges{Branch: branch, Onto: b.start.ID, Steps: b.steps, Landed: b.landed, Known: b.wideTrees()}
+}
+
 var errRevoked = &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
 
 // landBatch stacks changes on the branch as it is now, and pushes the result. It returns how many waiters
@@ -84,9 +89,9 @@ func (l *Lander) landBatch(waiters []*waiter) (taken int, err error) {
 	}
 	last := b.steps[len(b.steps)-1]
 	req := push.Request{
-		Repo: repo, Pusher: last.Pusher, User: last.User, Steps: b.steps[:len(b.steps)-1], Landed: b.landed,
+		Repo: repo, Pusher: last.Pusher, User: last.User, Merges: b.merges(ref),
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
-		Pack:     pack, Known: b.wideTrees(), Quota: &bill, Options: waiters[0].options,
+		Pack:     pack, Quota: &bill, Options: waiters[0].options,
 	}
 	if l.config.Policy != nil {
 		req.Recheck = func(ctx context.Context, watermark int64) (*cluster.State, error) {
@@ -118,6 +123,9 @@ func (l *Lander) recheck(ctx context.Context, watermark int64, waiters []*waiter
 			return nil, errRevoked
 		}
 		if err := push.MayPush(repo, w.ref, w.pusher); err != nil {
+			return nil, err
+		}
+		if err := w.refuseUnjudged(repo); err != nil {
 			return nil, err
 		}
 	}

@@ -35,7 +35,7 @@ func newQueueRef(namespace, branch string) string {
 // queueRequest returns a push of the queue's own, which builds on what another ref has.
 func queueRequest(repo *cluster.Repo, u protocol.Update, buildsOn ...string) push.Request {
 	return push.Request{
-		Repo: repo, Pusher: queuePusher, ByQueue: true, Admin: true, Commands: []protocol.Update{u},
+		Repo: repo, Pusher: queuePusher, Merges: push.Merges{ByQueue: true}, Admin: true, Commands: []protocol.Update{u},
 		Nearby: func(context.Context) []string { return buildsOn },
 	}
 }
@@ -55,9 +55,10 @@ func (e *entry) assign(made *checks.Candidate, b *batch, place int) {
 }
 
 // publish creates a candidate's ref.
-func (l *Lander) publish(ctx context.Context, b *batch, c *checks.Candidate, quota push.Quota) (err error) {
+func (l *Lander) publish(ctx context.Context, b *batch, branch string, c *checks.Candidate, quota push.Quota) (err error) {
 	req := queueRequest(b.reader.Repo, protocol.Update{Ref: c.Ref, New: c.Commit}, b.ref)
-	req.Landed, req.Known, req.Quota = b.landed, b.wideTrees(), quota
+	req.Merges, req.Quota = b.merges(branch), quota
+	req.ByQueue = true
 	if req.Pack, err = b.pack(); err != nil {
 		return err
 	}
@@ -173,7 +174,7 @@ func (t *tending) testAlone(ctx context.Context, e *entry) error {
 	var bill bill
 	bill.addWaiting(e, b.madeBytes)
 	made := b.candidate(e.Branch)
-	if err := t.publish(ctx, b, made, &bill); err != nil {
+	if err := t.publish(ctx, b, e.Branch, made, &bill); err != nil {
 		return e.dropIfRefused(err)
 	}
 	bill.charge(t.config.Quotas)
@@ -213,7 +214,7 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 	}
 	made := b.candidate(t.queue.Branch)
 	made.Batch = true
-	if err := t.publish(ctx, b, made, &bill); err != nil {
+	if err := t.publish(ctx, b, t.queue.Branch, made, &bill); err != nil {
 		return t.blame(members, onto, err)
 	}
 	bill.charge(t.config.Quotas)

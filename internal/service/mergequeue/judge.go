@@ -38,6 +38,7 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 	if err != nil {
 		return nil, err
 	}
+	t.applyNewRules(ctx, entries)
 	t.readVerdicts(ctx, entries)
 	t.findGone(ctx, entries)
 	revoked := t.resolveCredentials(ctx, entries)

@@ -11,6 +11,7 @@
 //	queue.go      gather changes into batches, and answer each change
 //	turn.go       hold back plain pushes that would starve a queue
 //	allowance.go  bound what one change can cost the others
+//	rules.go      hold a waiting change to rules on content that are newer than it
 //	batch.go      stack a batch's changes on the branch, in memory (objects.go), and push them
 //	bill.go       charge what a batch stores to its senders' quotas
 //	sort.go       find which commits of a change are still to land
@@ -37,6 +38,7 @@
 package mergequeue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +58,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
@@ -196,8 +199,9 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 		if err != nil {
 			return err
 		}
-		c.revision = state.Revision
+		c.revision, req.Repo = state.Revision, cmp.Or(state.RepoByID(c.repo.ID), c.repo)
 	}
+	c.passed = rules.Binding(req.Repo, c.ref, c.pusher).Passed()
 	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
 	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxSentCommits {
 		err = &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
@@ -259,6 +263,8 @@ type change struct {
 	// commits are those that the branch lacked, parents first, and pack is what they add to it.
 	commits []object.ID
 	pack    []byte
+	// passed lists the rules on content that its commits have passed.
+	passed rules.Passed
 	// limited is set if the credential has a quota, which has been charged for pack.
 	limited bool
 	// large is set once the change has spent the usual allowance.

@@ -24,7 +24,7 @@ func (s *checkedSite) enqueueAsRelease4(all files, lower object.ID) (upper objec
 	defer b.close()
 	s.must(result.Err)
 	e.assign(b.candidate(e.Branch), b, 0)
-	s.must(t.publish(ctx, b, e.Candidate, nil))
+	s.must(t.publish(ctx, b, e.Branch, e.Candidate, nil))
 	s.must(s.queue().Admit(ctx, e.Change))
 	return upper
 }

@@ -82,6 +82,9 @@ func (t *tending) round(ctx context.Context, mayLand bool) error {
 		if err = t.land(ctx, p.chain[:p.landing]); t.landed {
 			return nil
 		}
+		if push.ReasonOf(err) == push.Rule {
+			return t.remake(ctx, p.chain[:p.landing])
+		}
 	}
 	return errors.Join(err, t.advance(ctx, branch.Tip, entries, p, t.litter(changes, p.chain)))
 }
@@ -192,7 +195,8 @@ func (t *tending) land(ctx context.Context, links []link) error {
 	req := queueRequest(t.repo, move, last.Candidate.Ref)
 	req.Pusher, req.User, req.Also = last.Pusher, last.User, t.queue.Landing(changes)
 	req.Options = sharedOptions(changes)
-	for _, c := range changes[:len(changes)-1] {
+	req.Branch, req.Onto = move.Ref, move.Old
+	for _, c := range changes {
 		req.Steps = append(req.Steps, push.Step{Tip: c.Became, Pusher: c.Pusher, User: c.User})
 	}
 	req.Recheck = func(ctx context.Context, watermark int64) (*cluster.State, error) {

@@ -56,7 +56,7 @@ func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b 
 		return err
 	}
 	if u.New.IsZero() {
-		return nil
+		return p.judgeDeletion(ctx, u)
 	}
 	awaitsRebuild := u.current.Retiring && !p.salvaging
 	if awaitsRebuild && p.helpRebuild(ctx, u.current) {
@@ -95,6 +95,10 @@ func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *upd
 	}
 	g := newGraph(s)
 	defer g.reset(ctx)
+	ask, err := g.judge(ctx, u)
+	if err != nil {
+		return err
+	}
 	pl, err := g.plan(ctx, u)
 	if err == nil && p.salvaging {
 		err = pl.finishSalvage(ctx)
@@ -105,6 +109,9 @@ func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *upd
 	// No one could clone a ref that rests on a lost pack, so no push may be told that it is saved.
 	restsOn, err := reader.OpenPending(pl.line).Closure(ctx)
 	if err := cmp.Or(err, restsOn.Intact()); err != nil {
+		return err
+	}
+	if err := ask(); err != nil {
 		return err
 	}
 	b.Line, b.Peeled, b.Forced, b.Positions = new(*pl.line), pl.peeled, pl.forced, len(pl.roots)

@@ -78,7 +78,7 @@ func (p *push) describe(u *update, b *build) refdb.Update {
 		}
 		change.Owners = owners.After(cmp.Or(p.Deleted, p.Renamed, u.current), p.Owner, change.Pusher)
 		var via []reflog.Entry
-		for _, step := range p.Steps {
+		for _, step := range p.earlierSteps(u.Ref) {
 			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
 		}
 		change.Log = func(now time.Time) (carried, pinned []byte) { return reflog.Of(rules, change, via...)(now) }

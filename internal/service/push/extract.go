@@ -21,6 +21,7 @@ const maxExtractBytes = 100 << 20
 func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte, error) {
 	p, u := s.begin(req), &update{Update: req.Commands[0]}
 	defer p.close()
+	p.extracting = true
 	var out *entries
 	reader := p.store.NewReader(p.Repo)
 	err := reader.Replan(ctx, maxAttempts, func(ctx context.Context) error { // An upload may outlast the grace period.
@@ -66,11 +67,17 @@ func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, 
 	if err := expectType(tip.ID, tip.Type, object.TypeCommit); err != nil {
 		return err
 	}
+	ask, err := pl.judge(ctx, u)
+	if err != nil {
+		return err
+	}
 	if err := pl.order(ctx, tip); err != nil {
 		return err
 	}
-	_, err = pl.encode(ctx, out)
-	return err
+	if _, err = pl.encode(ctx, out); err != nil {
+		return err
+	}
+	return ask()
 }
 
 // reaches reports whether a root of another line is in the ref's history. It is not enough that the ref

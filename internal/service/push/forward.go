@@ -28,7 +28,7 @@ func (p *push) leaderFor(u *update) string {
 	queued := p.Landed != nil || p.ByQueue
 	builds := p.Pack != nil && !u.New.IsZero()
 	ordinary := !special && !queued
-	if !ordinary || !builds {
+	if !ordinary || !builds || p.asksService(u) {
 		return ""
 	}
 	return p.pusher.config.Forwarder.LeaderOf(p.Repo, u.Ref)
@@ -130,6 +130,9 @@ func (s *Pusher) serveApply(ctx context.Context, encoded []byte) ([]byte, error)
 	defer p.close()
 	if err := p.checkRules(repo, u); err != nil {
 		return nil, err
+	}
+	if p.asksService(u) {
+		return nil, forward.ErrDeclined
 	}
 	if u.current = p.readLocally(u.Ref, u.Old); u.current == nil {
 		u.current, err = p.store.RefDB.Read(ctx, repo.ID, u.Ref)

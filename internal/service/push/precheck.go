@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -185,19 +186,7 @@ func (p *push) recheckRules(ctx context.Context, u *update, forced bool, waterma
 	if rule := repo.RuleFor(u.Ref); forced && p.forbidsForce(rule, u) {
 		return nil, 0, p.refuseForce(rule)
 	}
-	return repo, state.Revision, p.checkRules(repo, u)
-}
-
-// MirrorMark is the Options of a request that Mirrors or is Lenient. No other can have it, since it has no dot.
-const MirrorMark = "mirror"
-
-// forbidsForce goes by the mark or the token of trunk's last update, since any writer can push under a mirror's user name.
-func (p *push) forbidsForce(rule cluster.Rule, u *update) bool {
-	if !p.Mirrors || u.Ref != p.Repo.Trunk {
-		return rule.NoForce
-	}
-	isOwnTip := refdb.HasMark(u.current.Options, MirrorMark) || strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
-	return rule.NoForce && !isOwnTip
+	return repo, state.Revision, cmp.Or(p.checkRules(repo, u), p.rejudge(repo, u))
 }
 
 func (p *push) refuseForce(rule cluster.Rule) error {

@@ -17,6 +17,7 @@
 //
 //	incoming.go      check the pack, and resolve its thin deltas (thin.go) against what is stored (stored.go)
 //	graph.go         find which of the pushed commits are new, and whether this is a fast-forward
+//	rules.go         apply any rules on content to the commits that the ref gains (history.go)
 //	plan.go          choose the line, and give each new commit its position, needs and covers
 //	borrow.go        decide between borrowing a stored commit and copying it
 //	connectivity.go  check that each new commit is complete, at a cost set by the change
@@ -24,8 +25,9 @@
 //	encode.go        write what is new and reachable as one pack, copying entries where it can
 //
 // The rest can wait for a second reading. many.go orders a push of several refs. bulk.go and prefetch.go speed up
-// a push of many objects. extract.go checks a change for the merge queue, and rebuild.go gives a ref a new line.
-// So does salvage.go, for a ref that rests on lost packs. namesakes.go and twin.go keep Git from taking one ref for another.
+// a push of many objects. extract.go and queue.go serve the merge queue, and modes.go imports, restores and renames.
+// rebuild.go gives a ref a new line. So does salvage.go, for a ref that rests on lost packs.
+// namesakes.go and twin.go keep Git from taking one ref for another.
 //
 // # From the socket to the disk
 //
@@ -51,6 +53,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -59,6 +62,7 @@ import (
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/forward"
+	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
@@ -80,6 +84,8 @@ type Config struct {
 	ScratchDir string
 	// Forwarder, if not nil, shares the work of building with other gateways.
 	Forwarder *forward.Forwarder
+	// Violations, if not nil, remembers the updates that break rules on content.
+	Violations *rules.Log
 }
 
 // Pusher applies pushes. It is safe for concurrent use.
@@ -117,6 +123,8 @@ type push struct {
 	forwarded *forwarded
 	// salvaging is set for a Salvage, and for a push with no pack once it has met a lost one.
 	salvaging bool
+	// extracting is set for an Extract.
+	extracting bool
 	// locked is the ref whose lock the push has, if it has one.
 	locked *refstore.Key
 	// outdated is set once a build has met an old record, as those in incoming.placed may then be too.
@@ -164,6 +172,11 @@ type update struct {
 	awaitClaim func()
 	// retried is set once an attempt has come to nothing.
 	retried bool
+	// rules, if not nil, has rules on content that were added since the push began.
+	rules *cluster.Repo
+	// asked says what the operator's services have been asked, and logged names the rules whose violations have been logged.
+	asked  string
+	logged []string
 	// finished is set once err is final.
 	finished bool
 	err      error

@@ -7,6 +7,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -23,6 +24,8 @@ const (
 	Exists Reason = "exists"
 	// Policy is for what the repository's rules forbid.
 	Policy Reason = "policy"
+	// Rule is for what a rule on content forbids.
+	Rule Reason = "rule"
 	// BadName is for a name that is malformed, or clashes with another ref's.
 	BadName Reason = "bad_name"
 	// BadPack is for a pack that is corrupt or too costly, or holds a harmful object.
@@ -76,6 +79,8 @@ func refuseInvalid(err error) error {
 			"choose another name, or have that one deleted", namesake)
 	}
 	switch {
+	case errors.Is(err, rules.ErrMalformed):
+		return &Refusal{BadPack, err.Error()}
 	case errors.Is(err, refstore.ErrUnknown):
 		return err
 	case errors.Is(err, refstore.ErrBusy), errors.Is(err, refdb.ErrMoved):

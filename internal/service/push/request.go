@@ -8,10 +8,8 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Request is one push, from a caller who may write to the refs that it names.
@@ -36,30 +34,13 @@ type Request struct {
 	Options string
 	// CreateOnly refuses refs that exist.
 	CreateOnly bool
-	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
-	Lenient bool
-	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says.
-	Mirrors bool
-	// FollowsTrunk says that the new tip is the former trunk's, and so has passed whatever gates that branch.
-	FollowsTrunk bool
 	// ChoosesTrunk says that the caller will make one of the pushed branches trunk, if the repository has none yet.
 	ChoosesTrunk bool
-	// Restore is as in a refdb.Update.
-	Restore bool
-	// Deleted, if not nil, is the pin of the deletion that a restore undoes. The ref gets its owners back.
-	Deleted *refdb.Record
-	// Renamed, if not nil, is the trunk of which the ref is a copy. The ref begins with its owners, and so has its creator.
-	Renamed *refdb.Record
-	// Landed is set by the merge queue, and maps each commit that it made to those that were pushed.
-	Landed map[object.ID][]object.ID
-	// Steps is set by the merge queue too, to the changes that come before Pusher's own.
-	Steps []Step
-	// Known is the merge queue's as well: objects of Pack that it has hashed already.
-	Known []packfile.Known
-	// ByQueue is set by the queue of a branch that requires checks. It may write its own refs, and has seen to the approvals.
-	ByQueue bool
-	// Also is as in a refdb.Update.
-	Also []refstore.Step
+	// These are empty in a plain push (modes.go, queue.go).
+	Import
+	Undo
+	Rename
+	Merges
 
 	// Sight is nil unless the commands come from Git, which chose them by what it was shown.
 	Sight Sight
@@ -108,12 +89,6 @@ type Sight interface {
 	ShowsWith(ctx context.Context, ref, twin string) bool
 	// Shared reports whether the caller's credential is declared to be a fleet's, whose clients cannot each be shown their branch.
 	Shared() bool
-}
-
-// A Step is one change of several that land together. The ref's log shows it as an update of its own.
-type Step struct {
-	Tip          object.ID
-	Pusher, User string
 }
 
 // A Quota bounds what a caller's pushes store, which may be far more than they send. It must be safe for concurrent use.

@@ -26,7 +26,7 @@ import (
 // Salvage gives a ref, or a restorable pin, a new line for the tip that it has. The upload is a Git pack with all that Lacking has named.
 // If something is missing, the error is a *Refusal or wraps line.ErrLost.
 func (s *Pusher) Salvage(ctx context.Context, repo *cluster.Repo, r *refdb.Record, upload io.Reader) error {
-	p := s.begin(Request{Repo: repo, Upload: upload, Lenient: true})
+	p := s.begin(Request{Repo: repo, Upload: upload, Import: Import{Lenient: true}})
 	p.salvaging = true
 	defer p.close()
 	return p.replan(ctx, r, func(reader *objectdb.Reader, r *refdb.Record) error {

@@ -78,6 +78,28 @@ async function showUnlisted() {
   show("unlisted", named.length ? `Unlisted to fetches: ${named.join(", ")}` : "Fetches list every ref.");
 }
 
+const demands = {
+  size: (rule) => `no file over ${bytes(rule.max_file_bytes)}`,
+  secrets: () => "no secrets",
+  paths: (rule) => `no change to ${rule.deny_paths.join(" ")}`,
+  messages: (rule) => `messages match ${rule.message}`,
+  signatures: () => "commits are signed by a listed key",
+  service: (rule) => `ask ${rule.ask.url}`,
+};
+
+async function showRules(admin) {
+  const repo = $("repo").value;
+  const { rules } = await api(`repos/${encodeURIComponent(repo)}/rules`);
+  const { violations } = admin && rules.length ? await api(`repos/${encodeURIComponent(repo)}/violations`) : { violations: [] };
+  if (repo !== $("repo").value) return;
+  show("rules", table(["Name", "Refs", "Except", "Rule"], rules.map((rule) => [
+    rule.name, rule.refs?.map(short).join(" ") ?? "all", rule.except?.join(" ") ?? "", demands[rule.kind](rule) + (rule.log_only ? " (only logged)" : ""),
+  ]), "There are none."));
+  show("violations", table(["When", "Ref", "Who", "Outcome", "Why"], violations.map((v) => [
+    new Date(v.time).toLocaleTimeString(), short(v.ref), v.credential, v.log_only ? "logged" : "refused", v.message,
+  ]), "None is remembered."));
+}
+
 async function showRef() {
   const asked = chosen;
   const path = asked.ref.split("/").map(encodeURIComponent).join("/");
@@ -131,6 +153,7 @@ async function start() {
   attempt(showRefs);
   repeat(showRef, 2000);
   repeat(showUnlisted, 2000);
+  repeat(() => showRules(admin), 5000);
 }
 
 $("sign-in").onsubmit = (event) => {

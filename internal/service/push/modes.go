@@ -1,0 +1,48 @@
+package push
+
+import (
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/refdb"
+)
+
+// Import is the part of a Request that brings in another server's history. It waives no rule on content.
+type Import struct {
+	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
+	Lenient bool
+	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says.
+	Mirrors bool
+}
+
+// MirrorMark is the Options of a request that Mirrors or is Lenient. No other can have it, since it has no dot.
+const MirrorMark = "mirror"
+
+// forbidsForce goes by the mark or the token of trunk's last update, since any writer can push under a mirror's user name.
+func (p *push) forbidsForce(rule cluster.Rule, u *update) bool {
+	if !p.Mirrors || u.Ref != p.Repo.Trunk {
+		return rule.NoForce
+	}
+	isOwnTip := refdb.HasMark(u.current.Options, MirrorMark) || strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
+	return rule.NoForce && !isOwnTip
+}
+
+// Undo is the part of a Request that puts back an earlier tip.
+type Undo struct {
+	// Restore is as in a refdb.Update.
+	Restore bool
+	// Deleted, if not nil, is the pin of the deletion that a restore undoes. The ref gets its owners back.
+	Deleted *refdb.Record
+}
+
+// Rename is the part of a Request that gives a history another name. It brings nothing new, so no rule on content binds it.
+type Rename struct {
+	// Renamed, if not nil, is the trunk of which the ref is a copy. The ref begins with its owners, and so has its creator.
+	Renamed *refdb.Record
+	// FollowsTrunk says that the new tip is the former trunk's, and so has passed whatever gates that branch.
+	FollowsTrunk bool
+	// SetsAside says that the ref is a copy of one whose name clashes with another's.
+	SetsAside bool
+}
+
+func (r *Rename) renames() bool { return r.Renamed != nil || r.FollowsTrunk || r.SetsAside }
