@@ -19,7 +19,7 @@ var uncharged = map[string][]string{
 	},
 	`^io\.ReadAll$`: {
 		"api.readBody", "gateway.readBatch", // They have held the most that they read.
-		"api.Open", "webhook.post", "browse.startArchive", // They read an error, or the target of a link, up to a limit.
+		"api.Open", "signed.Post", "browse.startArchive", // They read an error, or the target of a link, up to a limit.
 	},
 	`\.Glance$`: {
 		"objectdb.Object", "objectdb.ObjectWithin", "objectdb.Load", "browse.load", // They have charged for the object.

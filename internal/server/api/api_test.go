@@ -85,7 +85,7 @@ func TestOnlyTheseRoutesNeedNoAdministrator(t *testing.T) {
 			"GET /api/v1/whoami", "GET /api/v1/repos", "GET /metrics", "POST /api/v1/tokens", "DELETE /api/v1/tokens/{id}",
 			"GET " + repo + "/policy", "GET " + repo + "/refs", "GET " + repo + "/refs/{ref...}", "GET " + repo + "/events",
 			"GET " + repo + "/log/refs/{ref...}", "GET " + repo + "/line/refs/{ref...}", "GET " + repo + "/explain/refs/{ref...}",
-			"GET " + repo + "/agreements/{server}/refs",
+			"GET " + repo + "/agreements/{server}/refs", "GET " + repo + "/rules",
 			"GET " + repo + "/queue", "GET " + repo + "/queue/{commit}", "POST " + gitHubRepo + "/statuses/{ref}",
 		},
 		auth.Write: {

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"net/url"
 	"reflect"
 	"regexp"
@@ -13,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/server/activity"
 	"coppice.dev/coppice/internal/service/rules"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // These bound what the catalog keeps for a repository, and what a push consults (I7).
@@ -103,7 +103,7 @@ func (s *server) saveRule(ctx context.Context, r request, replaces string) (Cont
 		default:
 			repo.ContentRules[at] = rule
 		}
-		if text, _ := json.Marshal(repo.ContentRules); len(repo.ContentRules) > maxContentRules || len(text) > maxContentRulesBytes {
+		if len(repo.ContentRules) > maxContentRules || budget.EncodedBytes(repo.ContentRules) > maxContentRulesBytes {
 			return conflict("a repository may have at most %d rules on content, of %d KiB in all", maxContentRules, maxContentRulesBytes>>10)
 		}
 		return nil
@@ -136,6 +136,9 @@ func (s *server) removeRule(ctx context.Context, r request) (removed ContentRule
 		repo.ContentRules = slices.Delete(repo.ContentRules, at, at+1)
 		return nil
 	})
+	if err == nil {
+		_ = s.enforce(ctx) // It hurries the news. A node that has yet to hear only refuses more.
+	}
 	return removed, err
 }
 

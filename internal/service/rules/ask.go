@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -86,7 +85,15 @@ func (s Set) Ask(ctx context.Context, keys auth.Keys, q Question, u *Update) ([]
 			found[i] = violationOf(rule, unfit.Error())
 			continue
 		}
-		asking.Go(func() error { found[i] = ask(waiting, keys, rule, q); return nil })
+		asking.Go(func() error {
+			q := q
+			q.Rule = rule.Name
+			body, err := budget.Marshal(ctx, q)
+			if err == nil {
+				found[i] = ask(waiting, keys, rule, q, body)
+			}
+			return err
+		})
 	}
 	err := cmp.Or(asking.Wait(), ctx.Err())
 	return slices.DeleteFunc(found, func(v Violation) bool { return v.Rule == "" }), err
@@ -139,11 +146,11 @@ func (q *Question) describe(ctx context.Context, u *Update) error {
 	}
 	q.Paths = slices.AppendSeq([]string{}, maps.Keys(paths))
 	slices.Sort(q.Paths)
-	return budget.Keep(ctx, 2*(maxQuestionBytes-room+len(q.Pack))) // as it is here, and as JSON
+	return budget.Keep(ctx, maxQuestionBytes-room)
 }
 
 // ask returns the zero Violation for a yes. A status of 4xx is a no, and its text is shown to the pusher.
-func ask(ctx context.Context, keys auth.Keys, rule *cluster.ContentRule, q Question) Violation {
+func ask(ctx context.Context, keys auth.Keys, rule *cluster.ContentRule, q Question, body []byte) Violation {
 	undecided := func(why string) Violation {
 		v := violationOf(rule, fmt.Sprintf("the operator's service %s, and commit %s cannot be taken without it; try again, or tell an administrator", why, q.After))
 		v.Undecided, v.Commit = true, q.After
@@ -153,8 +160,6 @@ func ask(ctx context.Context, keys auth.Keys, rule *cluster.ContentRule, q Quest
 	if err != nil {
 		return undecided("has an address that is sealed with a secret which this node lacks")
 	}
-	q.Rule = rule.Name
-	body, _ := json.Marshal(q) // Nothing in it can fail to encode.
 	status, answer, err := signed.Post(ctx, service.URL, service.Secret, http.Header{"X-Coppice-Event": {"rule"}}, body)
 	isNo := status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
 	switch {

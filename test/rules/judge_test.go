@@ -1,0 +1,137 @@
+package rules
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	trunk        = "refs/heads/main"
+	maxFileBytes = 2048
+	deniedPaths  = "ci/**"
+	ticket       = `^T-[0-9]+`
+)
+
+var fakeToken = regexp.MustCompile(`ghp_[A-Za-z0-9]{36}`)
+
+// update is one move of a ref, as the slow judge sees it. An id is empty where there is no commit.
+type update struct {
+	ref, old, new, trunk string
+	// toMerge says that the queue is to merge the new commit, and merged that it is what the queue made.
+	toMerge, merged bool
+}
+
+// breaks is the slow judge, which has only stock Git to go by. It reports whether an update breaks a rule, supposing that this binds it.
+func (g *game) breaks(r rule, u update) bool {
+	if u.new == "" || u.new == u.old {
+		return false
+	}
+	args := []string{"rev-list", u.new}
+	for _, known := range []string{u.old, u.trunk} {
+		if known != "" {
+			args = append(args, "^"+known)
+		}
+	}
+	for commit := range strings.FieldsSeq(g.git.Run(args...)) {
+		if g.commitBreaks(r, commit, u.merged) {
+			return true
+		}
+	}
+	return r.kind == "paths" && !u.toMerge && g.bringsBack(u)
+}
+
+func (g *game) commitBreaks(r rule, commit string, merged bool) bool {
+	switch r.kind {
+	case "paths":
+		return g.git.Run("diff-tree", "-r", "-c", "--root", "--no-commit-id", "--name-only", commit, "--", ":(glob)"+deniedPaths) != ""
+	case "size", "secrets":
+		return g.filesBreak(r, commit) || r.kind == "secrets" && fakeToken.MatchString(g.git.Run("cat-file", "commit", commit))
+	}
+	if merged || r.refs == "" && strings.Contains(g.git.Run("cat-file", "commit", commit), "\ncoppice-landed ") {
+		return false
+	}
+	if r.kind == "message" {
+		return !regexp.MustCompile(ticket).MatchString(g.git.Run("log", "-1", "--format=%B", commit))
+	}
+	_, err := g.git.Try(nil, "verify-commit", commit)
+	return err != nil
+}
+
+// filesBreak looks at the files that a commit has and none of its parents do, unless it has only moved them.
+func (g *game) filesBreak(r rule, commit string) bool {
+	var versions [][]string // of each path: in each parent, and then in the commit
+	var earlier []string
+	for line := range strings.Lines(g.git.Run("diff-tree", "-r", "-c", "--root", "--no-commit-id", "--raw", commit)) {
+		fields := strings.Fields(line)
+		n := 1 + strings.Count(fields[0], ":")
+		versions, earlier = append(versions, fields[n:2*n]), append(earlier, fields[n:2*n-1]...)
+	}
+	content := func(blob string) string {
+		if strings.Trim(blob, "0") == "" {
+			return ""
+		}
+		return string(g.git.Pipe(nil, "cat-file", "blob", blob))
+	}
+	for _, ids := range versions {
+		last := len(ids) - 1
+		if slices.Contains(earlier, ids[last]) {
+			continue
+		}
+		now := content(ids[last])
+		if r.kind == "size" && len(now) > maxFileBytes {
+			return true
+		}
+		for _, token := range fakeToken.FindAllString(now, -1) {
+			if r.kind == "secrets" && !slices.ContainsFunc(ids[:last], func(id string) bool { return strings.Contains(content(id), token) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// bringsBack reports whether a denied path differs both from the old tip and from the newest commits of trunk that the new one reaches.
+func (g *game) bringsBack(u update) bool {
+	before := strings.Fields(u.old)
+	if u.ref != trunk {
+		bases, _ := g.git.Try(nil, "merge-base", "--all", u.new, u.trunk) // There may be none.
+		before = append(before, strings.Fields(string(bases))...)
+	}
+	differs := map[string]int{}
+	for _, commit := range before {
+		for path := range strings.FieldsSeq(g.git.Run("diff-tree", "-r", "--name-only", commit, u.new, "--", ":(glob)"+deniedPaths)) {
+			if differs[path]++; differs[path] == len(before) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// rule is one that the game has added.
+type rule struct {
+	kind, refs, except string
+	logOnly            bool
+}
+
+func (r rule) binds(ref, credential string) bool {
+	prefix, isGlob := strings.CutSuffix(r.refs, "*")
+	covers := r.refs == "" || r.refs == ref || isGlob && strings.HasPrefix(ref, prefix)
+	return covers && r.except != credential && !r.logOnly
+}
+
+func (r rule) flags(signers string) []string {
+	flags := []string{map[string]string{
+		"size": "--max-file-size=" + strconv.Itoa(maxFileBytes), "secrets": "--secrets", "paths": "--deny-path=" + deniedPaths,
+		"message": "--message=" + ticket, "signed": "--signed-by=" + signers,
+	}[r.kind], "--log-only=" + strconv.FormatBool(r.logOnly)}
+	if r.refs != "" {
+		flags = append(flags, "--refs="+r.refs)
+	}
+	if r.except != "" {
+		flags = append(flags, "--except="+r.except)
+	}
+	return flags
+}
