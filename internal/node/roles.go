@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/maintain"
+	"coppice.dev/coppice/internal/maintain/migrate"
 	"coppice.dev/coppice/internal/maintain/names"
 	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -131,6 +132,7 @@ func (n *node) startPacks(context.Context) error {
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
 		cache.Serve(n.server)
+		migrate.ServeOldIndex(n.server, disk.DB())
 		entries := index.Serve(n.server, disk.DB(), n.index, n.catalog.Newcomer())
 		n.indexServer.Store(entries)
 		disk.OnCut(entries.Distrust)

@@ -161,7 +161,7 @@ func (n *node) adoptFormat(ctx context.Context) error {
 
 // migrateCluster is run by the controller.
 func (n *node) migrateCluster(ctx context.Context, to int) error {
-	stores := migrate.Stores{Catalog: n.catalog.Catalog, Refs: n.refs, Index: n.index, ObjectDB: n.objectDB}
+	stores := migrate.Stores{Catalog: n.catalog.Catalog, Refs: n.refs, Calls: n.client, ObjectDB: n.objectDB}
 	return migrate.Steps.Cluster(ctx, stores, to)
 }
 

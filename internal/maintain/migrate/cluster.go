@@ -8,8 +8,8 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -17,7 +17,7 @@ import (
 type Stores struct {
 	Catalog  *catalog.Catalog
 	Refs     refstore.Store
-	Index    *index.Client
+	Calls    *rpc.Client
 	ObjectDB *objectdb.Store
 }
 

@@ -3,9 +3,7 @@ package migrate
 // The small steps from format 0. format0_groups.go has the large one.
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,11 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"coppice.dev/coppice/internal/cluster/catalog"
-	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 )
 
@@ -35,26 +29,6 @@ func lockOutFirstRelease(dir string) error {
 		}
 		return cache
 	})
-}
-
-// dropRecordCopies deletes the index's copies of shared lines' records, which hold lines in the old form. They are only hints.
-func dropRecordCopies(dir string) error {
-	const indexPrefix, partitions, copiesKind = 'h', 4096, 's'
-	if !exists(dir, "packs", "pebble") {
-		return nil
-	}
-	disk, err := nodes.OpenDisk(filepath.Join(dir, "packs"), index.Merger)
-	if err != nil {
-		return err
-	}
-	batch := disk.DB().NewBatch()
-	for partition := range uint16(partitions) {
-		key := func(kind byte) []byte {
-			return append(binary.BigEndian.AppendUint16([]byte{indexPrefix}, partition), kind)
-		}
-		err = cmp.Or(err, batch.DeleteRange(key(copiesKind), key(copiesKind+1), nil))
-	}
-	return errors.Join(err, batch.Commit(pebble.Sync), batch.Close(), disk.Close())
 }
 
 // splitBucketMarker writes the serial number in the bucket's cluster.json as the marker that later formats read. The

@@ -4,50 +4,45 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
-	// kindLanded was the index's map from a commit of the merge queue to the pushed commits that it stands for.
-	kindLanded index.Kind = 'l'
+	// kindLanded was the old index's map from a commit of the merge queue to the pushed commits that it stands for.
+	kindLanded = "l"
 	// landingsAtOnce bounds the swaps that are under way.
-	landingsAtOnce = 64
+	landingsAtOnce = 16
 )
 
-// keepLandings gives each repository the key with which its merge queue signs, and moves what the index says of the
+// keepLandings gives each repository the key with which its merge queue signs, and moves what the old index says of the
 // queue's unsigned commits to the ref store.
 func keepLandings(ctx context.Context, stores Stores) error {
-	landed := map[index.Key][]object.ID{}
-	err := stores.Index.Scan(ctx, kindLanded, func(key index.Key, entries []index.Entry) {
-		for _, e := range entries {
-			if id := idOf(e.Member); !slices.Contains(landed[key], id) {
-				landed[key] = append(landed[key], id)
+	var unsigned sync.Map
+	err := stores.scanOldIndex(ctx, kindLanded, func(ctx context.Context, sets []oldSet) error {
+		puts, ctx := panics.WithContext(ctx)
+		puts.SetLimit(landingsAtOnce)
+		for _, set := range sets {
+			var pushed []object.ID
+			for _, e := range set.entries {
+				pushed = append(pushed, idOf(e.member))
 			}
+			unsigned.Store(set.repo, nil)
+			puts.Go(func() error { return stores.ObjectDB.RefDB.PutLanding(ctx, set.repo, idOf(set.name), pushed) })
 		}
+		return puts.Wait()
 	})
 	if err != nil {
-		return err
-	}
-	unsigned := map[cluster.RepoID]bool{}
-	puts, putting := errgroup.WithContext(ctx)
-	puts.SetLimit(landingsAtOnce)
-	for key, pushed := range landed {
-		unsigned[key.Repo] = true
-		puts.Go(func() error { return stores.ObjectDB.RefDB.PutLanding(putting, key.Repo, idOf(key.Name), pushed) })
-	}
-	if err := puts.Wait(); err != nil {
 		return err
 	}
 	return stores.Catalog.Update(ctx, func(s *cluster.State) error {
 		for _, repo := range s.Repos {
 			repo.LandingKey.Salt = cmp.Or(repo.LandingKey.Salt, rand.Text())
-			repo.UnsignedLandings = repo.UnsignedLandings || unsigned[repo.ID]
+			_, hasUnsigned := unsigned.Load(repo.ID)
+			repo.UnsignedLandings = repo.UnsignedLandings || hasUnsigned
 		}
 		return nil
 	})

@@ -54,7 +54,6 @@ const (
 var Steps = Plan{
 	{Format: formatChecksums, Name: "lock out the first release", Folder: lockOutFirstRelease},
 	{Format: formatChecksums, Name: "checksum the groups, and count mends in their records", Folder: transcribeGroups},
-	{Format: formatChecksums, Name: "drop the index's copies of records", Folder: dropRecordCopies},
 
 	{Format: formatBucketSerials, Name: "give the bucket's marker an object for each serial number", Folder: splitBucketMarker},
 
@@ -67,6 +66,7 @@ var Steps = Plan{
 	{Format: formatExactListings, Name: "hold the changes that no credential vouches for", Cluster: holdUnvouched},
 	{Format: formatExactListings, Name: "find the changes that landed beneath a squash, and name those that wait", Cluster: examineChanges},
 	{Format: formatExactListings, Name: "declare the user names that fleets share", Cluster: declareFleets},
+	{Format: formatExactListings, Name: "move the names that callers have fetched out of the index", Cluster: keepNames},
 }
 
 // dropCheckouts frees the disk that gateways used before trunk had a snapshot.

@@ -1,0 +1,59 @@
+package migrate
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// A caller's sets in the old index were named by its user name, a NUL and its credential, which is empty in those that
+// all the user's credentials shared. One user's sets were in one partition.
+const (
+	// kindView had every ref that the caller had named, before format 3. From then on it had those that it had pushed or been refused.
+	kindView = 'v'
+	// kindHint had, under one of these suffixes, those that it had fetched or pushed. With neither, it had a repository's stand-ins.
+	kindHint, fetchedSuffix, pushedSuffix = 'h', " fetched", " pushed"
+
+	namesPerLoad = 4000
+)
+
+// isPushed reports whether an entry is the hint of a ref that its caller may own. The ref's record says that better.
+func isPushed(kind byte, e oldEntry) bool {
+	return (kind == kindView || kind == kindHint) && e.value == "p"
+}
+
+// keepNames moves the refs that each caller has fetched by name to the members of its shard.
+func keepNames(ctx context.Context, s Stores) error {
+	return s.scanOldIndex(ctx, string([]byte{kindView, kindHint}), func(ctx context.Context, sets []oldSet) error {
+		for names := range slices.Chunk(namesIn(sets), namesPerLoad) {
+			if err := s.ObjectDB.RefDB.Names().LoadNames(ctx, names); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// namesIn gives a name to the user as a whole only if none of its credentials has it.
+func namesIn(sets []oldSet) (names []refstore.Name) {
+	ofCredentials := map[refstore.Name]bool{}
+	ofUser := func(n refstore.Name) refstore.Name {
+		return refstore.Name{Caller: refstore.Caller{Repo: n.Repo, User: n.User}, Ref: n.Ref}
+	}
+	for _, set := range sets {
+		user, credential, _ := strings.Cut(set.name, "\x00")
+		if user == "" || credential == pushedSuffix {
+			continue
+		}
+		who := refstore.Caller{Repo: set.repo, User: user, Credential: strings.TrimSuffix(credential, fetchedSuffix)}
+		for _, e := range set.entries {
+			if name := (refstore.Name{Caller: who, Ref: e.member, Stamp: e.stamp.UnixMicro()}); strings.HasPrefix(e.member, "refs/") {
+				names = append(names, name)
+				ofCredentials[ofUser(name)] = ofCredentials[ofUser(name)] || who.Credential != ""
+			}
+		}
+	}
+	return slices.DeleteFunc(names, func(n refstore.Name) bool { return n.Credential == "" && ofCredentials[ofUser(n)] })
+}
