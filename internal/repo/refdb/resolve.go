@@ -87,6 +87,7 @@ func (db *DB) hasListed(ctx context.Context, key refstore.Key, op Op, since refs
 // apply only once. If its keys were not as expected it returns their records, with a nil error if
 // they show that an earlier send was applied.
 func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op Op) (refstore.Version, []*Record, error) {
+	ctx = refstore.WithDeadline(ctx)
 	since, err := db.store.Earlier(ctx, u.From.Key)
 	if err != nil {
 		return 0, nil, err
@@ -106,8 +107,7 @@ func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op
 		if isFenced && !couldRecur(txn, fenced.Watermark) {
 			return 0, nil, err // its keys are as it expects, and the watermark stops every send of it
 		}
-		shardIsGone := errors.Is(err, refstore.ErrUnavailable) && time.Since(sent) >= timeouts.ShardCall
-		if found != nil || isFenced || shardIsGone {
+		if found != nil || isFenced || isShardGone(err, sent) {
 			break
 		}
 		if errors.Is(err, refstore.ErrNoSideload) {
@@ -128,6 +128,11 @@ func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op
 		}
 	}
 	return 0, nil, fmt.Errorf("%w: sent again: %s", refstore.ErrUnknown, err.Error())
+}
+
+// isShardGone reports whether the store has given up on a shard, and a write has waited for it as long as any call may.
+func isShardGone(err error, sent time.Time) bool {
+	return errors.Is(err, refstore.ErrUnavailable) && time.Since(sent) >= timeouts.ShardCall
 }
 
 // couldRecur reports whether a transaction's keys could be as it expects even though it was applied.

@@ -24,13 +24,14 @@ type Ticket struct {
 	Epoch cluster.Epoch
 
 	// Only the issuer has these. The update can come only after since.
-	ref   refstore.Key
-	since refstore.Checkpoint
+	ref    refstore.Key
+	since  refstore.Checkpoint
+	issued time.Time
 }
 
 // NewTicket returns a ticket for a ref.
 func (db *DB) NewTicket(ctx context.Context, repo cluster.RepoID, ref string) (t Ticket, err error) {
-	t = Ticket{ID: line.NewID(), ref: refKey(repo, ref)}
+	t = Ticket{ID: line.NewID(), ref: refKey(repo, ref), issued: time.Now()}
 	t.since, err = db.store.Earlier(ctx, t.ref)
 	t.Epoch = db.epoch()
 	return t, err
@@ -85,7 +86,7 @@ func (db *DB) writePin(ctx context.Context, t Ticket) error {
 		if err == nil || found != nil {
 			return nil
 		}
-		if !wait.For(ctx, rest) {
+		if isShardGone(err, t.issued) || !wait.For(ctx, rest) {
 			return err
 		}
 	}

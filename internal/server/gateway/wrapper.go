@@ -81,7 +81,7 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 	if c.Who.Access == auth.Admin && c.limits != &budget.Operator {
 		c.limits = &budget.Admin
 	}
-	metered, spent := budget.Start(watched, budget.Request{
+	metered, spent := budget.Start(refstore.WithDeadline(watched), budget.Request{
 		Caller: c.caller(), IsSubject: c.Who.Subject != "", Limits: *c.limits, BeforeWait: c.permits.becomeLong,
 	})
 	defer spent.End()

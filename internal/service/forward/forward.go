@@ -82,6 +82,7 @@ func (f *Forwarder) otherGateways(state *cluster.State) map[string]bool {
 
 // Entrust calls a leader for work that is costly to call off. It waits for as long as it would for a swap.
 func (f *Forwarder) Entrust(ctx context.Context, addr string, b Branch, m rpc.Method, request []byte) ([]byte, error) {
+	refstore.DeadlineOf(ctx).Begin()
 	ctx, cancel := timeouts.WithStretched(ctx, timeouts.ShardCall)
 	defer cancel()
 	ctx, stop := f.Leaders.UntilReplaced(ctx, b.slot(), addr)

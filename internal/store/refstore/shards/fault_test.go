@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -107,4 +108,27 @@ func TestAReaderThatLeavesEarlyKeepsTheAnswersThatCame(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+func TestARequestThatAShardHasFailedWaitsForItNoMore(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 2, 1)
+	f := r.NewFixture()
+	keys := map[cluster.ShardID]refstore.Key{}
+	for _, e := range f.Fill("b", 20) {
+		keys[r.State().Owners[e.Key.Slot()]] = e.Key
+	}
+	r.Groups[2].Stop(0)
+	ctx, cancel := context.WithTimeout(refstore.WithDeadline(t.Context()), time.Minute) // Each of 1,000 calls would wait 250 ms.
+	defer cancel()
+	for i := range 500 {
+		results := f.Store.Read(ctx, refstore.Query{Key: keys[2]})
+		_, err := f.Store.Swap(ctx, refstore.Txn{Steps: []refstore.Step{{Key: keys[2], Put: []byte("x")}}})
+		if !errors.Is(results[0].Err, refstore.ErrUnavailable) || !errors.Is(err, refstore.ErrUnavailable) {
+			t.Fatalf("a shard that is down gave %v and %v", results[0].Err, err)
+		}
+		if err := f.Store.Read(ctx, refstore.Query{Key: keys[1]})[0].Err; err != nil {
+			t.Fatalf("after %d rounds, the other shard gave %v", i, err)
+		}
+	}
 }

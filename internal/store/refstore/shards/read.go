@@ -93,13 +93,17 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 		began: time.Now(), answered: make(chan *readPart, len(queries)),
 	}
 	var recheck <-chan time.Time
-	if len(queries) > 0 && queries[0].Partial {
+	isPartial, deadline := len(queries) > 0 && queries[0].Partial, refstore.DeadlineOf(ctx)
+	if isPartial || deadline.Passed() || deadline.Waited() > recheckEvery {
 		recheck = time.Tick(recheckEvery)
+	}
+	if deadline.Begin().Passed() && c.awaitsOnlyDown(results) {
+		return results
 	}
 	for call.send(all, 0); call.pending > 0; {
 		select {
 		case <-recheck:
-			if c.awaitsOnlyDown(results) {
+			if isDue := isPartial || deadline.Passed(); isDue && c.awaitsOnlyDown(results) {
 				return results
 			}
 		case part := <-call.answered:
@@ -118,6 +122,11 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 			}
 			return results
 		}
+	}
+	if failed := slices.IndexFunc(results, func(r refstore.Result) bool { return r.Err != nil }); failed < 0 {
+		deadline.Answered()
+	} else if c.shardOf(results[failed].Key.Slot()).Unreachable() {
+		deadline.Failed()
 	}
 	return results
 }

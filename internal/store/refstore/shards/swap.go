@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -50,7 +51,10 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 			// Most queues clear with one write, as when everyone wants to make the same marker.
 			rest, outOfTime = busyRest+rand.N(busyRest*time.Duration(try)), refstore.ErrBusy
 		default:
-			return reply.Version, reply.Err(s.ID)
+			if err = reply.Err(s.ID); !errors.Is(err, refstore.ErrUnknown) {
+				refstore.DeadlineOf(ctx).Answered()
+			}
+			return reply.Version, err
 		}
 		if !wait.For(ctx, rest) {
 			return refstore.Absent, outOfTime

@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
@@ -66,7 +67,7 @@ func (s *Shard) Patience() time.Duration {
 
 // Locate returns the address of a member that can answer, and waits for one if none is known.
 func (s *Shard) Locate(ctx context.Context) (string, error) {
-	var broken <-chan time.Time
+	deadline, began := refstore.DeadlineOf(ctx).Begin(), time.Now()
 	for ctx.Err() == nil {
 		s.mu.Lock()
 		if addr := s.target; addr != "" {
@@ -74,16 +75,16 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 			return addr, nil
 		}
 		isOutage := !s.failing.IsZero() && time.Since(s.failing) > s.Patience()
-		if broken == nil && isOutage {
-			broken = time.After(outageTimeout)
-		}
 		s.wanted = time.Now()
 		search := s.startSearch()
 		s.mu.Unlock()
+		if isOutage && time.Since(began) >= outageTimeout || deadline.Passed() && s.Unreachable() {
+			deadline.Failed()
+			break
+		}
 		select {
 		case <-search:
-		case <-broken:
-			return "", s.unavailable(ctx)
+		case <-time.After(outageTimeout): // A search of silent members takes seconds.
 		case <-ctx.Done():
 		}
 	}

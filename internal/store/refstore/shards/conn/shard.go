@@ -91,6 +91,9 @@ func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply mes
 			return err
 		}
 		err = s.Try(ctx, addr, m, body, reply)
+		if err == nil {
+			refstore.DeadlineOf(ctx).Answered()
+		}
 		if mayResend := Undone(err) || errors.Is(err, rpc.ErrNoReply); err == nil || !mayResend {
 			return err
 		}
