@@ -55,7 +55,7 @@ func (w *Worker) compress(
 		return nil, refdb.ErrOutdated
 	}
 	// A cache of its own keeps old objects from pushing out the ones that pushes need.
-	store := objectdb.NewStore(w.ObjectDB.RefDB, w.ObjectDB.Packs, w.ObjectDB.Index, coldCacheBytes)
+	store := objectdb.NewStore(w.ObjectDB.RefDB, w.ObjectDB.Packs, coldCacheBytes)
 	reader := store.NewReaderThrough(repo, packstore.Sequential(store.Packs))
 	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
 	return w.ObjectDB.Rewrite(ctx, rewrite, to, func(out io.Writer) (err error) {

@@ -27,7 +27,7 @@ func (w *world) hide(phase cluster.Phase) *Worker {
 	}); err != nil {
 		w.t.Fatal(err)
 	}
-	store := objectdb.NewStore(refdb.New(w.Refs, w.Cache, c), w.Packs, w.Index, 1<<20)
+	store := objectdb.NewStore(refdb.New(w.Refs, w.Cache, c), w.Packs, 1<<20)
 	return New(Config{Catalog: c, Edit: c.Update, ForgetRepo: c.ForgetRepo, Refs: w.Refs, ObjectDB: store})
 }
 

@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -173,10 +171,10 @@ func TestALogIsArchivedInPacksThatNeedNoIndexEntriesAndGoWithItsRetention(t *tes
 
 		delete(w.tips, ref)
 		store := w.Gateway(w.Refs, w.Packs).Store
-		store.Index = index.NewMemory()
+		w.Cache.Lose()
 		log, err := reflog.Read(t.Context(), store, w.Repo, ref, time.Now(), 2*moves)
 		if err != nil || len(log) != moves+1 || log[0].Pusher != "expiry" {
-			t.Fatalf("with every entry lost, the log has %d entries: %v", len(log), err)
+			t.Fatalf("with the cache lost, the log has %d entries: %v", len(log), err)
 		}
 		w.expectSound()
 
@@ -215,28 +213,6 @@ func TestAWorkerExpiresNothingByARuleThatHasBeenChanged(t *testing.T) {
 			t.Error("a worker that had not heard of the change deleted the ref")
 		}
 		w.expectSound()
-	})
-}
-
-func TestLostIndexEntriesAreRebuilt(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		var roots []object.ID
-		for i := range 20 {
-			ref := fmt.Sprint("refs/heads/topic", i)
-			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
-		}
-		w.Index = index.NewMemory().Lose()
-		w.Store.Index = w.Index
-		w.startWorker(&process{})
-		time.Sleep(grace)
-		for _, id := range roots {
-			if w.LinesWith(id) != 1 {
-				t.Fatalf("%s has %d entries", id, w.LinesWith(id))
-			}
-		}
-		if copies := w.copies(); len(copies) != 1 {
-			t.Errorf("there are copies of %d shared lines", len(copies))
-		}
 	})
 }
 

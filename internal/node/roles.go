@@ -178,7 +178,8 @@ func (n *node) openRepositories(context.Context) error {
 		return fmt.Errorf("emptying the scratch folder: %w", err)
 	}
 	n.refDB = refdb.New(n.refs, cache.NewClient(n.client, n.catalog), n.catalog)
-	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.index, n.cfg.CacheMemoryMiB<<20/3)
+	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.cfg.CacheMemoryMiB<<20/3)
+	n.objectDB.Index = n.index
 	n.objectDB.Keys = n.catalog.Keys
 	n.objectDB.TakeShortcuts(encoded.New(scratch, n.cfg.CheckoutDiskMiB<<20))
 	n.objectDB.ConfirmPack = n.packNodes.Confirm

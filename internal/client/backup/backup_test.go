@@ -329,7 +329,7 @@ func TestLinesOfSomeMegabytesAreReadSideBySide(t *testing.T) {
 				w.Push(full(newName("")), tip, w.client.Pack(tip))
 			}
 			job, began := w.job(folder(t.TempDir()), "demo"), time.Now()
-			far := objectdb.NewStore(w.Store.RefDB, farPacks{w.Packs}, w.Index, 1<<20)
+			far := objectdb.NewStore(w.Store.RefDB, farPacks{w.Packs}, 1<<20)
 			job.Cluster = &unhooked{transfer.Service{Store: far, Catalog: w.catalog}}
 			must(job.Backup(t.Context()))
 			return time.Since(began) / time.Second
@@ -357,7 +357,7 @@ func TestARestoreIsOneLargeWrite(t *testing.T) {
 	w, store := sample(t), folder(t.TempDir())
 	w.backup(store)
 	job, packs := w.job(store, "copy"), &smallWrites{Store: w.Packs}
-	job.Cluster = &unhooked{transfer.Service{Store: objectdb.NewStore(w.Store.RefDB, packs, w.Index, 1<<20), Catalog: w.catalog}}
+	job.Cluster = &unhooked{transfer.Service{Store: objectdb.NewStore(w.Store.RefDB, packs, 1<<20), Catalog: w.catalog}}
 	if restored := must(job.Restore(t.Context(), "")); restored.Bytes == 0 || packs.count.Load() > 0 {
 		t.Errorf("a restore of %d bytes made %d small writes", restored.Bytes, packs.count.Load())
 	}
@@ -390,7 +390,7 @@ func TestARestoreSendsNothingAgainBecauseALeaseWasRenewed(t *testing.T) {
 		w.grow("x/y", "x/y", 1)
 		w.backup(store)
 		job, slow := w.job(store, "copy"), refdb.New(lateAnswers{w.Refs}, w.Cache, w.catalog)
-		job.Cluster = &unhooked{transfer.Service{Store: objectdb.NewStore(slow, w.Packs, w.Index, 1<<20), Catalog: w.catalog}}
+		job.Cluster = &unhooked{transfer.Service{Store: objectdb.NewStore(slow, w.Packs, 1<<20), Catalog: w.catalog}}
 		if restored := must(job.Restore(t.Context(), "")); job.Copied.Load() != restored.Bytes {
 			t.Errorf("a restore of %d bytes sent %d", restored.Bytes, job.Copied.Load())
 		}

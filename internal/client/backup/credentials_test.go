@@ -45,7 +45,7 @@ func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
 			case "put disks back":
 				state := *w.catalog.State()
 				w.catalog = catalog.NewMemory(state) // It has no credentials.
-				w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, w.Index, 1<<20)
+				w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, 1<<20)
 				w.forgetBackups()
 				w.RunIndexer()
 			case "purge":

@@ -18,7 +18,7 @@ import (
 
 // fsck runs on a node with nothing cached.
 func (w *world) fsck() fsck.Report {
-	cold := objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, w.Index, 1<<20)
+	cold := objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, 1<<20)
 	return fsck.New(cold, nil, w.catalog).Check(w.t.Context(), w.Repo, func(fsck.Report) {})
 }
 

@@ -58,7 +58,7 @@ func TestARestoreThatIsRunAgainReadsBackEveryBlock(t *testing.T) {
 					disks.rotten = append(disks.rotten, must(w.Store.RefDB.LFSFiles(ctx, id, "", 0))[0].Line.Packs[0].Location)
 				}
 				worn := w.checked("demo")
-				worn.Store = objectdb.NewStore(w.Store.RefDB, disks, w.Index, 1<<20)
+				worn.Store = objectdb.NewStore(w.Store.RefDB, disks, 1<<20)
 				again := worn.job(store, "copy")
 				_, err := again.Restore(ctx, "")
 				resends := rots == "file" && !finished
@@ -89,7 +89,7 @@ func TestARestoreThatIsRunAgainReadsBackTheLog(t *testing.T) {
 					}
 				}
 				worn := w.checked("demo")
-				worn.Store = objectdb.NewStore(w.Store.RefDB, disks, w.Index, 1<<20)
+				worn.Store = objectdb.NewStore(w.Store.RefDB, disks, 1<<20)
 				_, err := worn.job(store, "copy").Restore(ctx, "")
 				if rots != (err != nil) || rots && !strings.Contains(err.Error(), "ref log") {
 					t.Fatalf("rots is %v, and finished is %v: it gave %v", rots, finished, err)

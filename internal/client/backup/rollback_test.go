@@ -53,7 +53,7 @@ func (w *world) rollBack(steps ...refstore.Step) {
 		must(w.Refs.Swap(w.t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
 	}
 	w.forgetBackups()
-	w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, w.Index, 1<<20)
+	w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, 1<<20)
 	w.Pusher = push.New(w.Store, push.Config{ScratchDir: w.t.TempDir()})
 }
 
@@ -163,7 +163,7 @@ func TestAMendKeepsTheOrderThatABorrowerReliesOn(t *testing.T) {
 		step := refstore.Step{Key: old.Key, Expect: w.Record(full("main")).Version, Put: old.Encode()}
 		must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
 		w.forgetBackups()
-		w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, w.Index, 1<<20)
+		w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, 1<<20)
 		w.Pusher = push.New(w.Store, push.Config{ScratchDir: t.TempDir()})
 		w.Push(full("main"), b, w.client.Pack(b))
 		w.Push(full("topic"), b, nil)

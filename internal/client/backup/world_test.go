@@ -63,7 +63,7 @@ func newWorld(t *testing.T) *world {
 	repo := cluster.NewRepo("demo")
 	repo.Rules = nil
 	w.Repo = must(w.catalog.CreateRepo(t.Context(), repo))
-	w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, w.Index, 1<<20)
+	w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Cache, w.catalog), w.Packs, 1<<20)
 	w.Pusher = push.New(w.Store, push.Config{ScratchDir: t.TempDir()})
 	w.RunIndexer()
 	return w

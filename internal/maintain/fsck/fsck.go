@@ -108,7 +108,7 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 	packs, cores := newFresh(c.store.Packs), (cores.Count+1)/2
 	return &check{
 		Checker: c, repo: repo, packs: packs, proofs: newProofs(), began: time.Now(), epoch: c.catalog.State().Epoch,
-		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
+		objects: objectdb.NewStore(c.store.RefDB, packs, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
 		reading: make(chan struct{}, readersFor(c.catalog.State())), window: semaphore.NewWeighted(windowBytes()),
 		work: semaphore.NewWeighted(maxWorkBytes),

@@ -76,7 +76,7 @@ func TestAWithheldPackIsLostOnlyIfItStaysSo(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := sample(t)
 			packs := withholding{c.Packs, c.Record(topic).Line.Packs[0].Name, time.Now().Add(lasts)}
-			report := New(objectdb.NewStore(c.Store.RefDB, packs, c.Index, 1<<20), nil, c).Check(t.Context(), c.Repo, func(Report) {})
+			report := New(objectdb.NewStore(c.Store.RefDB, packs, 1<<20), nil, c).Check(t.Context(), c.Repo, func(Report) {})
 			if marked := c.Record(topic).Line.FirstLost() != nil; marked != lost || report.OK == lost || (report.LostPacks == 1) != lost {
 				t.Errorf("withheld for %v, the pack is marked: %t. %+v", lasts, marked, report)
 			}

@@ -21,7 +21,6 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 )
 
 // These tests are of what fetches get while some refs are mended and others are not.
@@ -145,12 +144,12 @@ func (w *world) tangle(random *rand.Rand, steps int) {
 	}
 }
 
-// A shared line loses all its packs, which hold copies. The index, which could have told which those were, is lost too.
-func TestALineThatHadCopiesIsAlwaysMendedWithNoIndex(t *testing.T) {
+// A shared line loses all its packs, which hold copies. The cache, which could have told which those were, is lost too.
+func TestALineThatHadCopiesIsAlwaysMendedWithNoCache(t *testing.T) {
 	t.Parallel()
 	forSeeds(t, 0, []uint64{15, 24, 42, 75, 81, 89, 107}, func(w *world, seed uint64) {
 		w.tangle(rand.New(rand.NewPCG(seed, 1)), 40)
-		w.Index = index.NewMemory().Lose()
+		w.Cache.Lose()
 		if r := w.Record([]string{develop, release}[seed%2]); r.Exists() && r.Line.Len() > 0 {
 			w.lose(r.Line.Packs...)
 			w.expectMended()

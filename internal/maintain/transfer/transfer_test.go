@@ -22,7 +22,7 @@ func newService(t testing.TB) (*Service, *pushtest.Cluster) {
 	state := c.State()
 	state.Hide(&cluster.Repo{ID: 2}, cluster.Hidden{Phase: cluster.Restoring, Name: "copy"})
 	known := catalog.NewMemory(*state)
-	return &Service{Store: objectdb.NewStore(refdb.New(c.Refs, c.Cache, known), c.Packs, c.Index, 1<<20), Catalog: known}, c
+	return &Service{Store: objectdb.NewStore(refdb.New(c.Refs, c.Cache, known), c.Packs, 1<<20), Catalog: known}, c
 }
 
 func request(value any, data string) []byte {

@@ -54,9 +54,9 @@ type Store struct {
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
-func NewStore(refs *refdb.DB, packs packstore.Store, idx index.Store, cacheBytes int64) *Store {
+func NewStore(refs *refdb.DB, packs packstore.Store, cacheBytes int64) *Store {
 	noKeys := func() auth.Keys { return auth.Keys{} }
-	return &Store{RefDB: refs, Packs: packs, Index: idx, Cache: refs.Cache(), Keys: noKeys, objects: newObjectCache(cacheBytes)}
+	return &Store{RefDB: refs, Packs: packs, Cache: refs.Cache(), Keys: noKeys, objects: newObjectCache(cacheBytes)}
 }
 
 // TakeShortcuts lets a new Store's readers end their chains of deltas in a cache, or in trunk's snapshot. Otherwise they read
@@ -66,7 +66,7 @@ func (s *Store) TakeShortcuts(cache *encoded.Cache) { s.Encoded, s.shunned = cac
 // Aside returns a Store with a cache of objects of its own, for work that passes through old versions
 // and must push out none that a push needs.
 func (s *Store) Aside(cacheBytes int64) *Store {
-	aside := NewStore(s.RefDB, s.Packs, s.Index, cacheBytes)
+	aside := NewStore(s.RefDB, s.Packs, cacheBytes)
 	aside.Encoded, aside.shunned = s.Encoded, s.shunned
 	return aside
 }

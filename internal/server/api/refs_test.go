@@ -11,7 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -24,12 +24,7 @@ func (s refsWithALocalCopy) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
 	return e, true
 }
 
-// indexOutOfReach stands for a gateway that dies, or loses the index, just as it sends its swap.
-type indexOutOfReach struct{ index.Store }
-
-func (indexOutOfReach) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
-
-func TestCommitsWhoseIndexEntriesWereNeverWrittenAreStillInTheRepository(t *testing.T) {
+func TestCommitsThatTheCacheNeverHeardOfAreStillInTheRepository(t *testing.T) {
 	const topic = "refs/heads/topic"
 	// pushTwo leaves topic at the second of two new commits.
 	pushTwo := func(t *testing.T, cutOff bool) (n *node, first, second object.ID, pack []byte) {
@@ -43,7 +38,7 @@ func TestCommitsWhoseIndexEntriesWereNeverWrittenAreStillInTheRepository(t *test
 
 		other := c.Gateway(refsWithALocalCopy{c.Refs}, c.Packs)
 		if cutOff {
-			other.Store.Index = indexOutOfReach{c.Index}
+			other.Store.Cache = cache.NewMemory()
 		}
 		if err := other.Try(topic, second, pack); c.Record(topic).Tip != second {
 			c.Push(topic, second, pack) // It is right too if the ref has not moved.

@@ -103,7 +103,7 @@ func TestAGatewaysFirstStartsRebuildOnlyWhatChangedSinceTheSnapshot(t *testing.T
 	w.wideTrunk()
 	w.edit(trunk, "src/0/0/0", 2)
 	w.commit(topic, pushtest.Files{"src/1/1/1": "mine"}, w.tips[trunk])
-	store := w.reconnect(w.Packs, w.Index)
+	store := w.reconnect(w.Packs)
 	w.start(trunk, "blob:none", 1)
 	w.start(trunk, "", 2)
 	w.start(topic, "", 1)
@@ -152,7 +152,7 @@ func TestStartsOutliveTheLossOfAnyBlockOfTheSnapshot(t *testing.T) {
 	w := newWorld(t, 0)
 	for _, layer := range w.layeredTrunk() {
 		for block := range layer.Blocks() {
-			w.reconnect(flawed{w.Packs, layer.Name, block, packstore.ErrUnavailable}, w.Index)
+			w.reconnect(flawed{w.Packs, layer.Name, block, packstore.ErrUnavailable})
 			var out bytes.Buffer
 			request := w.request(&protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, Done: true})
 			if _, err := w.fetcher.ServeV2(t.Context(), &out, request); err != nil && !bytes.Contains(out.Bytes(), []byte("PACK")) {
@@ -194,7 +194,7 @@ func TestStartsAtOnceShareOneSnapshot(t *testing.T) {
 	for i := range 4 {
 		tips = append(tips, w.edit(trunk, "src/0/0/0", i))
 	}
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	var starts sync.WaitGroup
 	for i := range 12 {
 		starts.Go(func() {

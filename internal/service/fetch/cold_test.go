@@ -67,11 +67,11 @@ func TestColdRequestsAtTrunksTipMakeAFewTripsHoweverLongItsChains(t *testing.T) 
 			trips, reads int64
 		}{
 			{"a shallow clone", func(packs packstore.Store) {
-				w.reconnect(packs, w.Index)
+				w.reconnect(packs)
 				w.start(trunk, "", 1)
 			}, 1, 1},
 			{"a lookup of the oldest file", func(packs packstore.Store) {
-				scope := must(w.reconnect(packs, w.Index).NewReader(w.Repo).Open(w.Record(trunk).Line).Closure(t.Context()))
+				scope := must(w.reconnect(packs).NewReader(w.Repo).Open(w.Record(trunk).Line).Closure(t.Context()))
 				must(scope.Entry(t.Context(), w.author.Add(object.TypeBlob, []byte(pushtest.Text(fmt.Sprint("README", 0))))))
 			}, 1, 1},
 			// Each pack is asked whether it has the commit already.

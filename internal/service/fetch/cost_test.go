@@ -193,7 +193,7 @@ func TestShallowFetchAroundItsBoundaryInflatesNoOldHistory(t *testing.T) {
 	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
 	side := w.author.Commit(pushtest.Files{"side": "1"}, fork)
 	w.push(trunk, w.author.Commit(pushtest.Files{"side": "1"}, boundary, side), boundary)
-	store := w.reconnect(w.Packs, w.Index)
+	store := w.reconnect(w.Packs)
 	c.fetchRefs(trunk)
 	for _, id := range oldFolder {
 		if o, inflated := store.NewReader(w.Repo).Cached(id); inflated {
@@ -244,7 +244,7 @@ func TestShallowFetchOfNewWorkInflatesNothing(t *testing.T) {
 		w.commit(trunk, version(i+1), w.tips[trunk])
 	}
 	w.compact(trunk)
-	store := w.reconnect(w.Packs, w.Index)
+	store := w.reconnect(w.Packs)
 	sent := c.fetchRefs(trunk)
 	if len(sent) != 3*4 {
 		t.Errorf("sent %d objects, want a commit, two trees and a blob for each push", len(sent))

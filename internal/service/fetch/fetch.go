@@ -214,6 +214,8 @@ type session struct {
 	privateRoots map[object.ID][]objectdb.Span
 	// notes are on their way to the cache.
 	notes notes
+	// browsing is set for a client of the API.
+	browsing bool
 }
 
 // open resolves a request's wants and its shallow boundary.

@@ -23,7 +23,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
@@ -43,10 +42,9 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 	return ids
 }
 
-// reconnect goes to a gateway with nothing cached, which has other stores if they are given.
-func (w *world) reconnect(packs packstore.Store, lookups index.Store) *objectdb.Store {
-	w.Store.Index = lookups // for the indexer
-	store := objectdb.NewStore(refdb.New(w.Refs, w.Cache, w), packs, lookups, 64<<20)
+// reconnect goes to a gateway with nothing cached, which reads the packs given.
+func (w *world) reconnect(packs packstore.Store) *objectdb.Store {
+	store := objectdb.NewStore(refdb.New(w.Refs, w.Cache, w), packs, 64<<20)
 	store.TakeShortcuts(encoded.New(w.t.TempDir(), encoded.DefaultBytes))
 	w.fetcher = fetch.New(store, fetch.Config{LinkKey: linkKey})
 	return store
@@ -67,13 +65,13 @@ func TestSmallFetchReadsOneRecordAndFewBlocks(t *testing.T) {
 	c.tips = append(c.tips, commits[1985:2000]...)
 	w.edit(topic, "mine", 2)
 
-	refs, packs, lookups := w.Refs.Counts(), w.Packs.Counts(), w.Index.Counts()
+	refs, packs, lookups := w.Refs.Counts(), w.Packs.Counts(), w.Cache.Counts()
 	if sent := c.fetchRefs(topic); len(sent) != 3 {
 		t.Errorf("sent %d objects, want a commit, a tree and a blob", len(sent))
 	}
 	// The second record is trunk's, if its copy has just grown old.
 	reads := w.Refs.Counts().Reads - refs.Reads
-	if reads > 2 || w.Index.Counts() != lookups || w.Refs.Counts().Lists != refs.Lists {
+	if reads > 2 || w.Cache.Counts() != lookups || w.Refs.Counts().Lists != refs.Lists {
 		t.Errorf("it took %d reads of records, or a call to the index, or a listing", reads)
 	}
 	if blocks := w.Packs.Counts().Blocks - packs.Blocks; blocks > 12 {
@@ -101,7 +99,7 @@ func TestCloneWithoutBlobsReadsNoneOfThem(t *testing.T) {
 		}
 	}
 	w.compact(trunk)
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	before := w.Packs.Counts().Blocks
 	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:none", Done: true}))
 	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
@@ -156,8 +154,10 @@ func TestTipOfAnotherBranchVouchesForTrunk(t *testing.T) {
 	w := newWorld(t, 0)
 	w.commit(trunk, pushtest.Files{"large": noise(2 << 20)})
 	w.commit(topic, pushtest.Files{"mine": "1"}, w.tips[trunk])
-	for _, lookups := range []index.Store{w.Index, index.NewMemory()} {
-		w.reconnect(w.Packs, lookups)
+	for _, isLost := range []bool{false, true} {
+		if w.reconnect(w.Packs); isLost {
+			w.Cache.Lose()
+		}
 		c := w.newClone()
 		c.fetchRefs(topic)
 		w.edit(trunk, "README", len(c.owns))
@@ -174,7 +174,8 @@ func TestCommitsAreFoundByIDWithTheIndexLost(t *testing.T) {
 	forcedAway := w.commit(topic, pushtest.Files{"mine": "0"}, base)
 	inner := w.commit(topic, pushtest.Files{"mine": "1"}, base)
 	tip := w.edit(topic, "mine", 2)
-	w.reconnect(w.Packs, index.NewMemory())
+	w.Cache.Lose()
+	w.reconnect(w.Packs)
 	for _, id := range []object.ID{base, tip, inner, forcedAway} {
 		w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{id}})
 	}
@@ -282,7 +283,7 @@ func TestNextShallowCloneReadsOnlyWhatChanged(t *testing.T) {
 		}
 		w.commit(trunk, files, w.tips[trunk])
 	}
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	cloneReads := func() int {
 		before := w.Packs.Counts().Reads
 		w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
@@ -424,7 +425,7 @@ func TestFetchPlansAgainThoughItHasSentKeepAlives(t *testing.T) {
 					must(0, w.Packs.Delete(t.Context(), k.Location))
 				}
 			}
-		}}, w.Index)
+		}})
 		r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(topic), Done: true})
 		if err != nil {
 			t.Fatal(err)
@@ -451,7 +452,7 @@ func (v vanishing) ReadBlocks(ctx context.Context, at packstore.Location, first 
 func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
 	w := newWorld(t, 0)
 	w.commit(trunk, pushtest.Files{"large": noise(3 << 20)})
-	w.reconnect(vanishing{w.Packs, 50}, w.Index)
+	w.reconnect(vanishing{w.Packs, 50})
 	r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Done: true})
 	told, ok := errors.AsType[protocol.RemoteError](err)
 	if !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
@@ -475,7 +476,7 @@ func TestALongRoundOfVersion0IsPlannedBeforeItIsAnswered(t *testing.T) {
 	w.commit(topic, pushtest.Files{"mine": "1"}, tip)
 	w.edit(topic, "mine", 2)
 	must(0, w.Packs.Delete(t.Context(), w.Record(topic).Line.Packs[0].Location))
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 
 	var out bytes.Buffer
 	args := &protocol.FetchRequest{Wants: w.listed(trunk, topic), Capabilities: protocol.Capabilities{"multi_ack_detailed", "side-band-64k"}}
@@ -502,7 +503,7 @@ func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
 		for i := range branches {
 			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
 		}
-		w.reconnect(slow{w.Packs}, w.Index)
+		w.reconnect(slow{w.Packs})
 		var out bytes.Buffer
 		request := w.request(&protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), Done: true})
 		start, keepAlives := time.Now(), 0

@@ -8,7 +8,10 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 // A client of the API is like a partial clone: it is told the ids of trees and blobs, and later asks for one by its id alone.
@@ -16,7 +19,7 @@ import (
 
 func (f *Fetcher) asPartialClone(request Request, reader *objectdb.Reader, wants ...object.ID) *session {
 	request.Args = &protocol.FetchRequest{Wants: wants, Filter: "blob:none"}
-	s := &session{Request: request, fetcher: f, reader: reader, filter: filter{blobs: true}, gap: newGap()}
+	s := &session{Request: request, fetcher: f, reader: reader, filter: filter{blobs: true}, gap: newGap(), browsing: true}
 	s.usage = &usage{planners: f.planners, caller: request.Caller, long: request.Long}
 	return s
 }
@@ -43,7 +46,45 @@ func (f *Fetcher) NoteContent(ctx context.Context, request Request, reader *obje
 	scope = s.besideTrunk(scope)
 	for _, span := range scope {
 		s.wants = append(s.wants, want{line: span.Line})
+		if !span.Line.Shared() {
+			s.rememberBrowsed(ctx, span.Line.Ref)
+		}
 	}
 	s.noteFiles(ctx, slices.DeleteFunc(scope, func(span objectdb.Span) bool { return roughEntries(span) > int64(maxNotedFiles) }))
 	s.leaveNotes(ctx)
+}
+
+// Unlike a partial clone, such a client is told the ids of a private line's files, to which nothing but the cache leads.
+// So the last refs that were browsed, at least keptBrowsed of them, are also kept among the repository's names.
+var keptBrowsed = limit.Of(2048, 3)
+
+func (s *session) browsed() refstore.NameQuery {
+	return refstore.NameQuery{Caller: refstore.Caller{Repo: s.Repo.ID, User: "\nbrowsed"}, Own: 2 * keptBrowsed} // No user name has a control character.
+}
+
+// rememberBrowsed fails no request, which has the cache as well.
+func (s *session) rememberBrowsed(ctx context.Context, ref string) {
+	names, q := s.reader.RefDB.Names(), s.browsed()
+	if _, err := names.Remember(ctx, q.Caller, []string{ref}, q.Own); errors.Is(err, refstore.ErrNamesFull) {
+		q.Partial = true
+		all, _ := names.Recall(ctx, q)
+		_ = names.Forget(ctx, all.Names[min(len(all.Names), keptBrowsed):])
+		_, _ = names.Remember(ctx, q.Caller, []string{ref}, q.Own)
+	}
+}
+
+// onBrowsedRefs makes up for a cache that has forgotten where their files are.
+func (s *search) onBrowsedRefs(ctx context.Context) error {
+	if !s.browsing {
+		return nil
+	}
+	all, err := s.reader.RefDB.Names().Recall(ctx, s.browsed())
+	if err := s.tolerate(ctx, err); err != nil {
+		return err
+	}
+	names := make([]line.Name, len(all.Names))
+	for i, name := range all.Names {
+		names[i].Ref = name.Ref
+	}
+	return s.scan(ctx, names)
 }

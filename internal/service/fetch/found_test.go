@@ -18,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/space"
@@ -139,7 +138,7 @@ func TestAFilterLeavesOutTheFilesOfAProtectedBranchAndTheyCanBeFetchedLater(t *t
 					t.Errorf("with %s and depth %d, the file %s was sent", filter, depth, id)
 				}
 			}
-			w.reconnect(w.Packs, w.Index)
+			w.reconnect(w.Packs)
 			c.fill(w.treeOf(tip))
 		}
 	}
@@ -241,7 +240,7 @@ func cloneOfAnOrphanedStack(w *world, filter string) (c *clone, trees []object.I
 func TestPartialCloneOfACrowdedRepositoryFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
 	for _, filter := range []string{"blob:none", "tree:0"} {
 		w := newWorld(t, 0)
-		w.reconnect(w.Packs, w.Index).Cache = withoutFiles{w.Cache}
+		w.reconnect(w.Packs).Cache = withoutFiles{w.Cache}
 		c, trees := cloneOfAnOrphanedStack(w, filter)
 		c.fill(trees...)
 	}
@@ -300,7 +299,7 @@ func TestTheFilesOfASharedLineAreNotedOnceAndNoFetchDependsOnThat(t *testing.T) 
 	w.commit(topic, files, w.edit(trunk, "README", 0))
 	w.share(topic)
 	writes := &writesOf{Cache: w.Cache}
-	w.reconnect(w.Packs, w.Index).Cache = writes
+	w.reconnect(w.Packs).Cache = writes
 	clone := func(full bool) (entries int) {
 		writes.full, writes.entries = full, 0
 		c := w.newClone()
@@ -320,7 +319,8 @@ func TestUnlistedCommitIsFoundThoughItsIndexEntryIsLost(t *testing.T) {
 	w := newWorld(t, 0)
 	inner := w.commit(agents+"a", pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 0))
 	w.edit(agents+"a", "mine", 2)
-	w.reconnect(w.Packs, index.NewMemory())
+	w.Cache.Lose()
+	w.reconnect(w.Packs)
 	want := func() { w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{inner}}) }
 	want()
 	w.withoutListings(want) // The first search has mended the index.
@@ -567,4 +567,33 @@ func stallReaders(t *testing.T, w *world, request *protocol.FetchRequest, reader
 		running.Go(func() { _, _ = w.fetcher.ServeV2(t.Context(), client, w.request(request)) })
 	}
 	waiting.Wait()
+}
+
+func TestTheFilesOfABrowsedBranchAreFoundAmongACrowdThoughTheCacheIsLost(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	request := fetch.Request{Repo: w.Repo}
+	for i := range 20 {
+		ref, reader := fmt.Sprint(agents, i), w.Store.NewReader(w.Repo)
+		w.commit(ref, pushtest.Files{"file": ref}, base)
+		w.fetcher.NoteContent(t.Context(), request, reader, must(reader.Open(w.Record(ref).Line).Closure(t.Context())))
+		w.Cache.Lose()
+		blob := w.author.Add(object.TypeBlob, []byte(ref))
+		if scope, err := w.fetcher.Find(t.Context(), request, w.Store.NewReader(w.Repo), blob); scope == nil {
+			t.Fatalf("the file of %s is not found (%v)", ref, err)
+		}
+	}
+}
+
+func TestATreelessCloneOfACommitAmongACrowdFindsItsTreeThoughTheCacheIsLost(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	tip := w.commit(agents+"topic", pushtest.Files{"dir/mine": "1"}, base)
+	c := w.newClone()
+	c.filter = "tree:0"
+	c.fetch(protocol.FetchRequest{Wants: []object.ID{tip}})
+	w.Cache.Lose()
+	c.fill(w.treeOf(tip))
 }

@@ -38,7 +38,7 @@ func TestShallowFetchesGoOnOnceTrunkIsForcedBackPastALostPack(t *testing.T) {
 
 		for i, c := range clones {
 			for _, args := range []protocol.FetchRequest{{}, {Depth: 1}, {Depth: 3}, {DeepenSince: 1}, {DeepenNot: []string{"early"}}} {
-				w.reconnect(w.Packs, w.Index)
+				w.reconnect(w.Packs)
 				t.Logf("variant %d, clone %d", variant, i)
 				again := *c
 				again.owns, again.shallow, again.tips = maps.Clone(c.owns), maps.Clone(c.shallow), slices.Clone(c.tips)
@@ -62,7 +62,7 @@ func TestAFileIsSentWholeIfTheClientsVersionIsLost(t *testing.T) {
 	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
 	w.commit(trunk, pushtest.Files{"file": pushtest.Text("again")}, first)
 	w.Packs.Delete(t.Context(), former.Packs[1].Location)
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
 }
 
@@ -78,7 +78,7 @@ func TestADeepShallowCloneLooksNoFurtherOnALineThanItWasSent(t *testing.T) {
 	former := w.Record(trunk).Line
 	w.commit(trunk, pushtest.Files{"file": "again"}, tip)
 	w.Packs.Delete(t.Context(), former.Packs[len(former.Packs)-1].Location)
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 2000})
 }
 
@@ -90,7 +90,7 @@ func TestTrunkIsDeepenedBesideTheBoundaryOfATopicThatWasLostAndDeleted(t *testin
 	w.Packs.Delete(t.Context(), lost.Packs[0].Location)
 	must(0, w.Store.RefDB.MarkLost(t.Context(), lost.Name, lost.Packs[0]))
 	w.push(topic, object.ID{})
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	for _, args := range []protocol.FetchRequest{{Depth: 1, DeepenRelative: true}, {Depth: protocol.InfiniteDepth}} {
 		args.Wants, args.Shallows, args.Done = w.listed(trunk), []object.ID{tip, commits[3]}, true
 		if r, err := w.ask(&args); err != nil || !slices.Contains(r.sections["shallow-info"], "unshallow "+commits[3].String()) {
@@ -108,7 +108,7 @@ func TestTrunkIsDeepenedOnceItIsForcedBackPastALostBoundary(t *testing.T) {
 	w.Packs.Delete(t.Context(), last.Location)
 	must(0, w.Store.RefDB.MarkLost(t.Context(), lost.Name, last))
 	w.push(trunk, commits[3], commits[3])
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	for _, args := range []protocol.FetchRequest{{Depth: 1, DeepenRelative: true}, {Depth: protocol.InfiniteDepth}} {
 		args.Wants, args.Shallows, args.Done = w.listed(trunk), []object.ID{tip, commits[3]}, true
 		if r, err := w.ask(&args); err != nil || !slices.Contains(r.sections["shallow-info"], "unshallow "+commits[3].String()) {

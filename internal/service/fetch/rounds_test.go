@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/store/index"
 )
 
 const release = "refs/tags/release"
@@ -81,7 +80,8 @@ func TestVersion0DeepensWhatItWantsWhateverMovesBetweenItsRequests(t *testing.T)
 				w.push(topic, object.ID{})
 				if strings.HasSuffix(args, "main") { // Otherwise topic is wanted, and is served for the grace period.
 					w.reclaim(topic)
-					w.reconnect(w.Packs, index.NewMemory())
+					w.Cache.Lose()
+					w.reconnect(w.Packs)
 				}
 			})
 			if err != nil {

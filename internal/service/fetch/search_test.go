@@ -17,7 +17,6 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
@@ -47,13 +46,14 @@ func TestASearchByIDScansNoLinesWhileTheBucketIsDown(t *testing.T) {
 		tips = append(tips, w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base))
 	}
 	w.edit("refs/heads/b0", "file", "so that the commit wanted is no tip")
-	for name, lookups := range map[string]index.Store{"with the index": w.Index, "without": index.NewMemory()} {
+	for _, name := range []string{"with the cache", "without"} {
 		bucket := &bucketDown{Store: w.Packs, cached: w.Record(trunk).Line.Packs[0].Name}
-		w.reconnect(bucket, lookups)
+		w.reconnect(bucket)
 		_, err := w.ask(&protocol.FetchRequest{Wants: tips[:1], Done: true})
 		if err == nil || bucket.failures.Load() != 1 {
 			t.Errorf("%s: after %d failed reads the client got %v", name, bucket.failures.Load(), err)
 		}
+		w.Cache.Lose()
 	}
 }
 
@@ -71,7 +71,8 @@ func TestOneRequestFindsAnyCommitAmongACrowdThoughTheIndexIsLost(t *testing.T) {
 		}
 	}
 	w.readsToMiss() // The indexer's cursor passes them all.
-	w.reconnect(w.Packs, index.NewMemory().Lose())
+	w.Cache.Lose()
+	w.reconnect(w.Packs)
 	w.newClone().fetch(protocol.FetchRequest{Wants: buried})
 	w.readsToMiss()
 }
@@ -98,7 +99,8 @@ func TestATreelessCloneOfAnUnlistedBranchFindsItsTreesThoughTheIndexIsLost(t *te
 	c := w.newClone()
 	c.filter = "tree:0"
 	c.fetchRefs(agents + "topic")
-	w.reconnect(w.Packs, index.NewMemory())
+	w.Cache.Lose()
+	w.reconnect(w.Packs)
 	c.fill(w.treeOf(tip))
 }
 

@@ -58,7 +58,7 @@ func linkedWorld(t *testing.T) *world {
 	w.edit(trunk, "README", 0)
 	w.commit(trunk, pushtest.Files{"large": noise(3 << 19)}, w.tips[trunk])
 	w.edit(trunk, "README", 1)
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	return w
 }
 
@@ -66,7 +66,7 @@ func TestLinkAndInlinePackEachStandAlone(t *testing.T) {
 	w := linkedWorld(t)
 	hash, link, inline := w.askForLink()
 	w.compact(trunk)
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	whole := w.download(link, "").Body.Bytes()
 	if !strings.HasSuffix(fmt.Sprintf("%x", whole), hash) || len(inline) > 10<<10 {
 		t.Fatalf("the link's pack has another checksum, or %d bytes came inline", len(inline))
@@ -90,7 +90,7 @@ func TestALinkListsNoExtentsAndFindsThemInTheLineOrAPin(t *testing.T) {
 	w := newWorld(t, 0)
 	w.edit(trunk, "README", 0)
 	w.commit(trunk, pushtest.Files{"large": noise(5 << 19)}, w.tips[trunk])
-	w.reconnect(w.Packs, w.Index)
+	w.reconnect(w.Packs)
 	hash, link, _ := w.askForLink()
 	if len(link) > len(plain)+4 {
 		t.Errorf("the link has %d bytes, and one to whole packs %d", len(link), len(plain))
@@ -298,7 +298,7 @@ func TestADownloadEndsOnlyIfItsClientFallsBehind(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w := linkedWorld(t)
 			packs := &delayedPacks{Store: w.Packs}
-			w.reconnect(packs, w.Index)
+			w.reconnect(packs)
 			_, link, _ := w.askForLink()
 			whole := w.download(link, "").Body.Bytes()
 			packs.delay = c.storageDelay

@@ -70,7 +70,7 @@ func (s *session) resolveWants(ctx context.Context) error {
 		}
 		return search.unanswered()
 	}
-	err := search.run(ctx, search.onNotedRefs, search.onListedLines, search.onEverySharedRef, search.locate(1), search.onAllOfFewRefs)
+	err := search.run(ctx, search.onNotedRefs, search.onListedLines, search.onEverySharedRef, search.onBrowsedRefs, search.locate(1), search.onAllOfFewRefs)
 	if err != nil || len(search.missing) == 0 {
 		return err
 	}

@@ -17,7 +17,6 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -540,10 +539,10 @@ func TestACommitThatARebaseLeftOutStaysLandedWhenItsBranchIsSentAgain(t *testing
 	}
 }
 
-func TestACopyStillStandsForWhatLandedThoughTheIndexIsLost(t *testing.T) {
+func TestACopyStillStandsForWhatLandedThoughTheCacheIsLost(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
 	change, tip, clone := s.landAndUndo("dev")
-	s.Store.Index = index.NewMemory().Lose()
+	s.Cache.Lose()
 	s.Push(pushtest.Trunk, tip, clone)
 	if again := s.landOn("main", change, Squash); again.Old != again.New {
 		t.Error("the change landed again")

@@ -91,7 +91,7 @@ func TestASalvageRemembersWhatHasLandedOnABase(t *testing.T) {
 
 	s.Packs.Delete(ctx, kept.Line.Packs[1].Location)
 	fresh := s.Gateway(s.Refs, s.Packs)
-	fresh.Store.Index = pushtest.NewCluster(t).Store.Index
+	s.Cache.Lose()
 	fsck.New(fresh.Store, nil, s).Check(ctx, s.Repo, func(fsck.Report) {})
 	if err := mend.New(fresh.Store, t.TempDir()).Salvage(ctx, s.Repo, name, bytes.NewReader(clone)); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -71,16 +70,6 @@ func (s swapsThrough) Swap(ctx context.Context, txn refstore.Txn) (refstore.Vers
 		return s.Store.Swap(ctx, txn)
 	}
 	return s.swap(ctx, txn)
-}
-
-// putsThrough is an index whose writes a test makes.
-type putsThrough struct {
-	index.Store
-	put func(context.Context, ...index.Entry) error
-}
-
-func (p putsThrough) Put(ctx context.Context, entries ...index.Entry) error {
-	return p.put(ctx, entries...)
 }
 
 // hereAndForwarded runs a test with a gateway that pushes for itself, and with one that has a leader do so. The

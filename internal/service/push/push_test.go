@@ -15,7 +15,6 @@ import (
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -279,16 +278,15 @@ func TestAnUnshownBranchTakesOnlyAFastForwardUnderASharedName(t *testing.T) {
 	}
 }
 
-func TestALeaseIsNotTakenForAPushBecauseTheIndexIsBehind(t *testing.T) {
+func TestALeaseIsNotTakenForAPushBecauseTheCacheIsLost(t *testing.T) {
 	c, git, first := start(t)
 	old := edits(git, first, "src/a", 1)
 	c.Push(topic, old, git.Pack(old, first))
 	copied := c.Request("refs/heads/copy", zero, old, git.PackOf())
-	c.Store.Index = putsThrough{c.Index, func(context.Context, ...index.Entry) error { return index.ErrUnavailable }}
 	if err := c.Pusher.Push(t.Context(), copied)[0].Err; err != nil {
 		t.Fatal(err)
 	}
-	c.Store.Index = c.Index
+	c.Cache.Lose()
 	forward := edits(git, old, "src/a", 1)
 	lease := c.Request(topic, zero, forward, git.Pack(forward, old))
 	lease.Sight = blind{sharesName: true}

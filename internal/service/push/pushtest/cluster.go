@@ -69,7 +69,8 @@ func (c *Cluster) RunIndexer() { c.Refs.Roots = c.Store.RootReader() }
 // and the packs through the stores given. Tests wrap those to inject faults.
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
-	other.Store = objectdb.NewStore(refdb.New(refs, c.Cache, c), packs, c.Index, 64<<20)
+	other.Store = objectdb.NewStore(refdb.New(refs, c.Cache, c), packs, 64<<20)
+	other.Store.Index = c.Index
 	other.Store.Keys = func() auth.Keys { return c.keys }
 	other.Store.TakeShortcuts(encoded.New(c.t.TempDir(), encoded.DefaultBytes))
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
