@@ -110,7 +110,8 @@ func (db *DB) standbys(ctx context.Context, keys ...refstore.Key) []*Record {
 // putCopy writes a record's copy, unless that is as new already. The note is a guess at what is stored.
 func (db *DB) putCopy(ctx context.Context, r, note *Record) error {
 	for range maxAttempts {
-		if old := copyIn(note, r.Key); cmp.Or(cmp.Compare(old.Version, r.Version), cmp.Compare(old.Seen, r.Seen)) >= 0 {
+		old := copyIn(note, r.Key)
+		if isAsNew := cmp.Or(cmp.Compare(old.Version, r.Version), cmp.Compare(old.Seen, r.Seen)) >= 0; isAsNew && !db.void(old) {
 			return nil
 		}
 		next := noteOf(r, note)

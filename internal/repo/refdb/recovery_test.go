@@ -1,6 +1,7 @@
 package refdb_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -81,4 +82,34 @@ func TestNoWriterBorrowsALineThatARecoveryHasMadePrivateAgain(t *testing.T) {
 			t.Errorf("borrowing it gave %v", err)
 		}
 	}
+}
+
+func TestTheCopyOfAWriteThatARecoveryUndidIsReplaced(t *testing.T) {
+	c, git := pushtest.NewCluster(t), pushtest.NewClient()
+	first := git.Commit(pushtest.Files{"a": "kept"})
+	second := git.Commit(pushtest.Files{"a": "lost"}, first)
+	kept := c.Push(pushtest.Trunk, first, git.Pack(first))
+	c.Push(pushtest.Trunk, second, git.Pack(second, first))
+	c.Recover()
+	recovered := c.Gateway(rolledBack{c.Refs, kept}, c.Packs).Store.RefDB
+	must(t, recovered.RenewCopies(t.Context(), []refstore.Key{kept.Key}, refstore.Fence{Lines: recovered.Recovered()}))
+	if r, err := c.Gateway(trunkDown{c.Refs}, c.Packs).Store.RefDB.Trunk(t.Context(), c.Repo); err != nil || r.Tip != kept.Tip {
+		t.Errorf("with trunk's shard down, its copy is %+v (%v)", r, err)
+	}
+}
+
+// rolledBack has one record as it was, with the version that it had then.
+type rolledBack struct {
+	refstore.Store
+	to *refdb.Record
+}
+
+func (s rolledBack) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := s.Store.Read(ctx, queries...)
+	for i, q := range queries {
+		if q.Key == s.to.Key {
+			results[i].Entry = refstore.Entry{Key: q.Key, Version: s.to.Version, Value: s.to.Encode()}
+		}
+	}
+	return results
 }
