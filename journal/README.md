@@ -118,6 +118,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
 - [many-nodes-few-cores](many-nodes-few-cores.md): The calls that a cluster saves when its cores are full.
 - [slow-upkeep](slow-upkeep.md): Why drains, checks and backups missed their limits.
+- [tables](tables.md): Commits, census and owners on each member's disk.
 - [census](census.md): Recovery that does not read every record.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a backup or a clone, and why positions are no longer renumbered.

@@ -8,5 +8,6 @@
   partitions are owed, and a miss is proof in the others. An older node neither asks for that nor offers it, and waits as before.
 - **Other options.** To let a fallback replica count would make a miss no proof. To place the index with the shards would move every entry.
 - **Cost.** The backlog holds about 60,000 entries for each shard. Then the indexer stops as it did.
-- **What remains.** An id in a partition that has no majority still gets "try again", since nothing else can show that no other commit begins so.
-- **Test.** `TestAPartitionThatTakesNoWritesStopsOnlyItsOwnShortIDs` and `TestAWaiterIsToldWhichTopicsAreStuck`.
+- **What remained.** An id in a partition that had no majority still got "try again".
+- **How it ended.** The commits moved to [the shards' own tables](../tables.md), so a short id needs only a leader for each shard.
+- **Test.** `TestShortIDsAreFoundWithTwoNodesDownWhileEveryGroupHasALeader`.

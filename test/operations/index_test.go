@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/test/devcluster"
 )
@@ -54,4 +56,36 @@ func TestAPushBuildsOnAnUnlistedCommitAfterEveryTableIsLost(t *testing.T) {
 	s.restart(s.Nodes...)
 	s.coppice("ref", "set", devcluster.Repo, "rescued", author.Run("rev-parse", "HEAD~"))
 	requireAbsent()
+}
+
+func TestShortIDsAreFoundWithTwoNodesDownWhileEveryGroupHasALeader(t *testing.T) {
+	s := open(t, "--nodes=6")
+	status := s.awaitStatus("balance", func(status catalog.Status) bool { return healthy(status) && status.Balanced })
+	shareAGroup := func(a, b *devcluster.Node) bool {
+		return slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool {
+			has := func(n *devcluster.Node) bool {
+				return slices.ContainsFunc(g.Members, func(m catalog.MemberStatus) bool { return m.Node == n.Name })
+			}
+			return has(a) && has(b)
+		})
+	}
+	var down []*devcluster.Node // Two of one zone never share a group, and will do if no others are found.
+	for i, a := range s.Nodes[1:] {
+		for k, b := range s.Nodes[1:] {
+			if a != b && !shareAGroup(a, b) && (down == nil || i%3 != k%3) {
+				down = []*devcluster.Node{a, b}
+			}
+		}
+	}
+	s.cutPower(down...)
+	author := gittest.New(t)
+	for i := range 12 {
+		author.Write("file", []byte{byte(i)})
+		tip := author.Commit()
+		s.await("a push", func() bool {
+			_, err := author.Try(nil, "push", s.GitURL(0, "author", devcluster.Repo), fmt.Sprint("HEAD:refs/heads/b", i))
+			return err == nil
+		})
+		s.await("a short id", func() bool { _, err := s.Coppice("check", "show", devcluster.Repo, tip[:9]); return err == nil })
+	}
 }
