@@ -18,6 +18,8 @@ import (
 type Roots struct {
 	// Unreadable has the names of the roots at which a read fails.
 	Unreadable sync.Map
+	// Hanging has reads wait for as long as they may.
+	Hanging atomic.Bool
 	// Visited counts the roots that have been read.
 	Visited atomic.Int64
 }
@@ -40,7 +42,11 @@ func (*Roots) LineOf(e refstore.Entry) (id refstore.LineID, last uint32, held bo
 }
 
 // ReadRoots implements refstore.RootReader.
-func (r *Roots) ReadRoots(_ context.Context, e refstore.Entry, through uint32, visit func(refstore.Root) error) (uint32, error) {
+func (r *Roots) ReadRoots(ctx context.Context, e refstore.Entry, through uint32, visit func(refstore.Root) error) (uint32, error) {
+	if r.Hanging.Load() {
+		<-ctx.Done()
+		return through, ctx.Err()
+	}
 	_, roots, _ := strings.Cut(string(e.Value), ":")
 	for _, name := range strings.Fields(roots)[through:] {
 		if _, fails := r.Unreadable.Load(name); fails {

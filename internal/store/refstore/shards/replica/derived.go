@@ -90,7 +90,7 @@ func (r *replica) keepTables(ctx context.Context) {
 			err = os.RemoveAll(r.derived.dir)
 		}
 		background.NoteOf(ctx, "tables", fmt.Sprint("shard ", r.id), err)
-		pause = tablesInterval
+		pause = tablesInterval / 4
 	}
 }
 
@@ -106,28 +106,35 @@ func (r *replica) runTables(ctx context.Context) error {
 	}
 	r.derived.set(db)
 	defer r.derived.set(nil)
-	lines := r.newLineReader(ctx, db)
-	defer lines.stop()
-	for saved := time.Now(); !db.IsDamaged(); {
-		if err := lines.startQueued(); err != nil {
+	reading, stopReading := context.WithCancel(ctx)
+	var reader sync.WaitGroup
+	reader.Go(func() { r.readLines(reading, db) })
+	defer reader.Wait()
+	defer stopReading()
+	for saved := time.Now(); ctx.Err() == nil; wait.For(ctx, tablesInterval) {
+		err := r.withTables(ctx, func(_ snapshot, view *tables.View) error {
+			oldest := view.Oldest()
+			r.derived.built.Store(oldest > view.Cursor.Scanned)
+			if oldest <= view.Cursor.Step {
+				r.derived.wakeUp()
+			}
+			return nil
+		})
+		if db.IsDamaged() {
+			return tables.ErrDamaged
+		} else if err != nil {
 			r.log.Debug("the tables are behind", "err", r.explain(err))
 		}
 		if time.Since(saved) > saveInterval {
 			saved = time.Now()
 			db.Save()
 		}
-		select {
-		case <-r.derived.wake:
-		case <-time.After(tablesInterval):
-		case <-ctx.Done():
-			select {
-			case <-db.Save():
-			case <-time.After(savePatience):
-			}
-			return nil
-		}
 	}
-	return tables.ErrDamaged
+	select {
+	case <-db.Save():
+	case <-time.After(savePatience):
+	}
+	return nil
 }
 
 // withTables calls see with the latest snapshot, and with complete tables that agree with it.
@@ -219,6 +226,7 @@ func scanSome(db *tables.DB, v snapshot) error {
 		return errDeriving
 	}
 	span, count := proto.Span{Start: db.Cursor.Unscanned, End: proto.AllEntries.End}, 0
+	const outdated = 0 // in place of a revision, for a key that the tables have in another state
 	differing := map[string]int64{}
 	for found, err := range v.walk(span, false) {
 		if err != nil {
@@ -237,7 +245,7 @@ func scanSome(db *tables.DB, v snapshot) error {
 		} else if differing[string(key)] == rev {
 			delete(differing, string(key))
 		} else {
-			differing[string(key)] = rev
+			differing[string(key)] = outdated
 		}
 	}
 	if err := view.Close(); err != nil {
@@ -257,7 +265,7 @@ func scanSome(db *tables.DB, v snapshot) error {
 		if err != nil {
 			return err
 		}
-		states, size = append(states, tables.State{Entry: e, Rev: rev}), size+len(e.Value)
+		states, size = append(states, tables.State{Entry: e, Rev: rev, IsNew: differing[raw] != outdated}), size+len(e.Value)
 	}
 	next := db.Cursor
 	next.Unscanned, next.Scanned = span.End, next.Step+1

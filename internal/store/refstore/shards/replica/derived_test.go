@@ -269,3 +269,14 @@ func TestAHitWaitsForNoDeadShardAndAMissIsNoProofWithoutIt(t *testing.T) {
 		t.Errorf("the matches and failures came as %q", told)
 	}
 }
+
+func TestPacksThatHangKeepNoTableFromBeingBuiltAgain(t *testing.T) {
+	s := newSite(t)
+	s.Roots.Hanging.Store(true)
+	for i := range linesAtOnce + 1 {
+		s.Set(s.Key(fmt.Sprint("s", i)), fmt.Sprintf("line s%d: slow%[1]d", i))
+	}
+	_, _, _ = s.FindRoots(refstore.RootQuery{}) // This has the member begin to read them.
+	s.must(s.Store.RebuildTables(t.Context(), 0))
+	grouptest.Await(t, "the owners", func() bool { return s.Store.CheckLabels(t.Context(), s.Repo, storetest.Labeler) == nil })
+}

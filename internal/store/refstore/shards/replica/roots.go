@@ -45,10 +45,7 @@ type lineKey struct {
 // lineReader works through the queue of a member's table of commits.
 type lineReader struct {
 	*replica
-	db *tables.DB
-	// ctx ends at stop.
-	ctx     context.Context
-	cancel  context.CancelFunc
+	db      *tables.DB
 	places  *semaphore.Weighted
 	running sync.WaitGroup
 	// busy has the keys of the lines that are being read, or rest after a failure.
@@ -61,25 +58,28 @@ type lineJob struct {
 	holder *refstore.Entry
 }
 
-func (r *replica) newLineReader(ctx context.Context, db *tables.DB) *lineReader {
-	ctx, cancel := context.WithCancel(ctx)
-	return &lineReader{replica: r, db: db, ctx: ctx, cancel: cancel, places: semaphore.NewWeighted(linesAtOnce)}
-}
-
-func (l *lineReader) stop() {
-	l.cancel()
-	l.running.Wait()
+// readLines works through the queue each time that it is woken, until ctx ends.
+func (r *replica) readLines(ctx context.Context, db *tables.DB) {
+	l := &lineReader{replica: r, db: db, places: semaphore.NewWeighted(linesAtOnce)}
+	defer l.running.Wait()
+	for {
+		select {
+		case <-r.derived.wake:
+			_ = l.startQueued(ctx) // Whoever wakes it next meets the same failure.
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // startQueued brings the tables up to date, and begins to read each line that is then in the queue.
-func (l *lineReader) startQueued() error {
+func (l *lineReader) startQueued(ctx context.Context) error {
 	var last *tables.Queued
 	var until uint64
 	for more := true; more; {
 		jobs := map[lineKey]*lineJob{}
 		more = false
-		err := l.withTables(l.ctx, func(v snapshot, view *tables.View) error {
-			l.derived.built.Store(view.Oldest() > view.Cursor.Scanned)
+		err := l.withTables(ctx, func(v snapshot, view *tables.View) error {
 			until = cmp.Or(until, view.Cursor.Step)
 			for q := range view.Queue(last) {
 				if more = len(jobs) == queuePage; more || q.Step > until {
@@ -98,11 +98,11 @@ func (l *lineReader) startQueued() error {
 			return err
 		}
 		for key, job := range jobs {
-			if err := l.places.Acquire(l.ctx, 1); err != nil {
+			if err := l.places.Acquire(ctx, 1); err != nil {
 				return err
 			}
 			l.busy.Store(key, nil)
-			l.running.Go(func() { l.read(key, job) })
+			l.running.Go(func() { l.read(ctx, key, job) })
 		}
 	}
 	return nil
@@ -121,11 +121,11 @@ func readHolders(v snapshot, view *tables.View, jobs map[lineKey]*lineJob) error
 	return nil
 }
 
-func (l *lineReader) read(key lineKey, job *lineJob) {
+func (l *lineReader) read(ctx context.Context, key lineKey, job *lineJob) {
 	defer l.places.Release(1)
 	tableLines.Inc()
-	err := panics.Guard(func() error { return l.db.Read(l.ctx, job.places, job.holder) })
-	background.NoteOf(l.ctx, "read_commits", fmt.Sprintf("%s in repository %d", job.places[0].Ref, key.repo), err)
+	err := panics.Guard(func() error { return l.db.Read(ctx, job.places, job.holder) })
+	background.NoteOf(ctx, "read_commits", fmt.Sprintf("%s in repository %d", job.places[0].Ref, key.repo), err)
 	if err != nil {
 		time.AfterFunc(retryLineAfter, func() { l.busy.Delete(key) })
 		return

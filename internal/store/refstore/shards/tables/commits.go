@@ -102,7 +102,7 @@ func (v *View) Holder(q Queued) (refstore.Key, bool) {
 func (db *DB) Read(ctx context.Context, places []Queued, holder *refstore.Entry) error {
 	q := places[0]
 	progress := rowOf(throughRow, q.lineKey())
-	stored, err := db.get(db.pebble, progress)
+	stored, err := db.get(progress)
 	if err != nil {
 		return err
 	}

@@ -33,9 +33,9 @@ import (
 const format = 1
 
 const (
-	memTableBytes, blockCacheBytes = 4 << 20, 16 << 20
+	memTableBytes, blockCacheBytes = 8 << 20, 16 << 20
 	// maxMemTables is generous so that the census, which deletion needs, goes on while a full disk takes no flush.
-	maxMemTables = 32
+	maxMemTables = 16
 )
 
 // The first byte of a key says what follows.
@@ -108,6 +108,7 @@ func Open(dir string, schema Schema) (_ *DB, err error) {
 	o := pebbledb.Options()
 	o.DisableWAL, o.MemTableSize, o.MemTableStopWritesThreshold = true, memTableBytes, maxMemTables
 	o.CacheSize = blockCacheBytes + 2*memTableBytes // Pebble charges its memtables to the cache.
+	o.L0CompactionThreshold = 8 // The keys are mostly hashes, so each compaction rewrites all of the level below.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(pebble.DataCorruptionInfo) { db.Distrust() },
@@ -116,7 +117,7 @@ func Open(dir string, schema Schema) (_ *DB, err error) {
 	if db.pebble, err = pebble.Open(dir, o); err != nil {
 		return nil, err
 	}
-	stored, err := db.get(db.pebble, []byte{cursorRow})
+	stored, err := db.get([]byte{cursorRow})
 	if stored != nil {
 		db.Cursor, err = decodeCursor(stored)
 	}
@@ -156,8 +157,8 @@ func (db *DB) check(err error) error {
 }
 
 // get returns nil for a key that is absent.
-func (db *DB) get(from pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := from.Get(key)
+func (db *DB) get(key []byte) ([]byte, error) {
+	value, closer, err := db.pebble.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -185,6 +186,8 @@ func (db *DB) commit(b batch) error {
 type State struct {
 	refstore.Entry
 	Rev int64
+	// IsNew may be set if the tables are known not to have the entry, and saves a read.
+	IsNew bool
 }
 
 // Update gives some entries, each once, the rows of their new states, and moves the cursor, whose Step it sets.
@@ -208,12 +211,14 @@ func (db *DB) Update(states []State, to Cursor) error {
 func (db *DB) replace(b batch, s State) error {
 	key := proto.EncodeKey(s.Key)
 	source := append([]byte{sourceRow}, key...)
-	stored, err := db.get(db.pebble, source)
-	if err != nil {
-		return err
+	var old, fresh []string
+	if !s.IsNew {
+		stored, err := db.get(source)
+		if err != nil {
+			return err
+		}
+		old = decodeSource(stored)
 	}
-	_, old := decodeSource(stored)
-	var fresh []string
 	if s.Rev == 0 {
 		b.remove(source)
 	} else {
@@ -271,11 +276,11 @@ func encodeSource(rev int64, rows []string) (w wire.Writer) {
 }
 
 // decodeSource is for a value that has passed Pebble's checksum, or for none.
-func decodeSource(stored []byte) (rev int64, rows []string) {
+func decodeSource(stored []byte) (rows []string) {
 	in := wire.NewReader(stored)
-	rev = in.Int()
+	in.Int()
 	for range in.Uint() {
 		rows = append(rows, in.Text())
 	}
-	return rev, rows
+	return rows
 }
