@@ -11,7 +11,10 @@ import (
 // LinesWith brings the table of commits up to date, and returns how many lines it has for a root.
 func (c *Cluster) LinesWith(id object.ID) (lines int) {
 	q := refstore.RootQuery{Repo: c.Repo.ID, Prefixes: [][]byte{id.Format().Bytes(&id)}}
-	for found := range c.Refs.FindRoots(context.Background(), q) {
+	for found, err := range c.Refs.FindRoots(context.Background(), q) {
+		if err != nil {
+			c.t.Fatal(err)
+		}
 		lines += len(found.Matches)
 	}
 	return lines

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/tables"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
@@ -35,7 +36,7 @@ const (
 )
 
 // maxUnread bounds the lines that an answer leaves to its caller, and queuePage those that are begun under one snapshot (I7).
-var maxUnread, queuePage = limit.Of(256, 16), limit.Of(256, 3)
+var maxUnread, queuePage = limit.Of(256, 16), limit.Of(1024, 3)
 
 type lineKey struct {
 	repo cluster.RepoID
@@ -103,6 +104,9 @@ func (l *lineReader) startQueued(ctx context.Context) error {
 			}
 			l.busy.Store(key, nil)
 			l.running.Go(func() { l.read(ctx, key, job) })
+		}
+		if more && !l.derived.built.Load() {
+			admit.Yield(ctx)
 		}
 	}
 	return nil

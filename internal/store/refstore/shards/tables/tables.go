@@ -108,7 +108,7 @@ func Open(dir string, schema Schema) (_ *DB, err error) {
 	o := pebbledb.Options()
 	o.DisableWAL, o.MemTableSize, o.MemTableStopWritesThreshold = true, memTableBytes, maxMemTables
 	o.CacheSize = blockCacheBytes + 2*memTableBytes // Pebble charges its memtables to the cache.
-	o.L0CompactionThreshold = 8 // The keys are mostly hashes, so each compaction rewrites all of the level below.
+	o.L0CompactionThreshold = 8                     // The keys are mostly hashes, so each compaction rewrites all of the level below.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(pebble.DataCorruptionInfo) { db.Distrust() },
