@@ -112,18 +112,22 @@ func (r *replica) runTables(ctx context.Context) error {
 	defer reader.Wait()
 	defer stopReading()
 	for saved := time.Now(); ctx.Err() == nil; wait.For(ctx, tablesInterval) {
+		var oldest uint64
+		var at tables.Cursor
 		err := r.withTables(ctx, func(_ snapshot, view *tables.View) error {
-			oldest := view.Oldest()
-			r.derived.built.Store(oldest > view.Cursor.Scanned)
-			if oldest <= view.Cursor.Step {
-				r.derived.wakeUp()
-			}
+			oldest, at = view.Oldest(), view.Cursor
 			return nil
 		})
 		if db.IsDamaged() {
 			return tables.ErrDamaged
-		} else if err != nil {
+		}
+		if err != nil {
 			r.log.Debug("the tables are behind", "err", r.explain(err))
+		} else {
+			r.derived.built.Store(oldest > at.Scanned)
+		}
+		if oldest <= at.Step {
+			r.derived.wakeUp()
 		}
 		if time.Since(saved) > saveInterval {
 			saved = time.Now()

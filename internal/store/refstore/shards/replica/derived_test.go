@@ -261,13 +261,16 @@ func TestAHitWaitsForNoDeadShardAndAMissIsNoProofWithoutIt(t *testing.T) {
 	f.Set(f.Key(alive), "line 1: r")
 	f.WantRoot("r", alive)
 	r.Groups[2].Stop(0)
-	var told []string
-	for found, err := range f.Store.FindRoots(t.Context(), refstore.RootQuery{Repo: f.Repo, Prefixes: [][]byte{storetest.RootID("r")}}) {
-		told = append(told, fmt.Sprint(len(found.Matches), errors.Is(err, refstore.ErrUnavailable)))
-	}
-	if !slices.Equal(told, []string{"1 false", "0 true"}) {
-		t.Errorf("the matches and failures came as %q", told)
-	}
+	grouptest.Await(t, "the match, and then the failure", func() bool {
+		var told []string
+		for found, err := range f.Store.FindRoots(t.Context(), refstore.RootQuery{Repo: f.Repo, Prefixes: [][]byte{storetest.RootID("r")}}) {
+			told = append(told, fmt.Sprint(len(found.Matches), errors.Is(err, refstore.ErrUnavailable)))
+		}
+		if !slices.Contains(told, "0 true") {
+			t.Fatalf("the answers %q pass for proof", told)
+		}
+		return slices.Equal(told, []string{"1 false", "0 true"})
+	})
 }
 
 func TestPacksThatHangKeepNoTableFromBeingBuiltAgain(t *testing.T) {
