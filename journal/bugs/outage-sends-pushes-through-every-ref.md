@@ -9,5 +9,7 @@
 - **Wrong guesses.** The indexer's backlog, memory and pack commits. None was among the common stacks of the outage.
 - **Fix.** Once a shard has failed a push, it searches only the listed refs, as in 065f5527.
 - **Cost.** In an outage, a shallow push that rests on a ref which was unlisted just after it was shown may be told to try again.
-- **Left.** A push's nearby lines, and a fetch's search by id, still wait for the dead shard once for each line. With the fix, `outages` still had waits of a minute, so the symptom is open.
-- **Test.** `TestAPushThatAShardHasFailedSearchesNoUnlistedRefs`.
+- **What was left.** A push's nearby lines, and a fetch's search by id, still waited for the dead shard once for each line, and `outages` had waits of a minute.
+- **How it ended.** Every shard that answers now names its lines [from its own table](../tables.md), so neither walks any others. A push that was shown 64 branches went from 65 reads of packs
+  to under 16. In `outages`, no node was then overloaded, and pushes to sound shards had a p99 of 1.4 s.
+- **Tests.** `TestAPushThatAShardHasFailedSearchesNoUnlistedRefs`, `TestAPushWhoseParentsShardIsDownWalksNoOtherLines` and `TestAFetchOfACommitWhoseShardIsDownWalksNoOtherLines`.

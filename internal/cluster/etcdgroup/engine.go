@@ -49,10 +49,12 @@ type engine struct {
 	posts  *http.Transport
 	public *Server
 	// unfit is set while the node could not do a leader's work.
-	unfit  atomic.Bool
-	store  *checkedStore
-	keeper *keeper
-	dozer  *dozer
+	unfit atomic.Bool
+	// building is set by Server.SetBuilding.
+	building atomic.Bool
+	store    *checkedStore
+	keeper   *keeper
+	dozer    *dozer
 	// stopClock ends the ticks.
 	stopClock func()
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.

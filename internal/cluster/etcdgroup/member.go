@@ -242,6 +242,7 @@ func (m *Member) report() Report {
 	known := report.Membership
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Unfit: e.unfit.Load(), HasServed: m.hasServed.Load(),
+		Building: e.building.Load(),
 		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(), CutFrom: report.CutFrom,
 		Progress: e.progress(), Filling: m.IsFilling(),
 	}

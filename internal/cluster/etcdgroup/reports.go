@@ -36,6 +36,8 @@ type Report struct {
 	Stopping bool `json:",omitempty"`
 	// Unfit members have a failed disk or can call no other voter, and should not be given the lead either.
 	Unfit bool `json:",omitempty"`
+	// Building members can lead, but cannot yet answer everything. So they wait for their turn.
+	Building bool `json:",omitempty"`
 	// Filling members have yet to be sure of what their user keeps beside the log (filling.go).
 	Filling bool `json:",omitempty"`
 	// HasServed means that the member has served from this disk since its node started.

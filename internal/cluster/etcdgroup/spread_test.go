@@ -20,6 +20,24 @@ func TestTheLeadGoesToThePreferredMemberAndReturnsAfterItsRestart(t *testing.T) 
 	grouptest.Await(t, "it to lead again", func() bool { return g.Leader() == preferred })
 }
 
+func TestThePreferredMemberIsNotGivenTheLeadWhileItIsBuilding(t *testing.T) {
+	t.Parallel()
+	g := grouptest.Start(t, 3)
+	for _, n := range g.Nodes {
+		n.Member.Server().SetBuilding(true)
+	}
+	plan, preferred := g.Plan(), (g.Leader()+1)%3
+	plan.Leader = g.Nodes[preferred].Addr
+	g.SetPlan(plan)
+	for _, n := range g.Nodes {
+		if n.Member.WouldYield(t.Context()) {
+			t.Error("the leader would hand over")
+		}
+	}
+	g.Nodes[preferred].Member.Server().SetBuilding(false)
+	grouptest.Await(t, "the preferred member to lead", func() bool { return g.Leader() == preferred })
+}
+
 // Raft's own connections still work, as they do when only the others can dial.
 func TestALeaderThatCanCallNoOneHandsOverAndIsNotHandedTheLeadAgain(t *testing.T) {
 	s := begin(t, 3)

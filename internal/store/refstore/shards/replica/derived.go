@@ -73,13 +73,18 @@ func (d *derived) set(db *tables.DB) {
 	d.open.Lock()
 	defer d.open.Unlock()
 	d.db = db
-	d.built.Store(false)
+}
+
+func (r *replica) setBuilt(built bool) {
+	r.derived.built.Store(built)
+	r.etcd.SetBuilding(!built)
 }
 
 // keepTables runs until ctx ends. It begins again with empty tables whenever it cannot use those that it has.
 func (r *replica) keepTables(ctx context.Context) {
 	ctx = background.Duty(ctx)
 	for pause := time.Duration(0); wait.For(ctx, pause); {
+		r.setBuilt(false)
 		if r.withFreshSnapshot(ctx, brief, func(snapshot) error { return nil }) != nil { // Only then can it judge their cursor.
 			pause = min(2*pause+openPause, tablesInterval/4)
 			continue
@@ -119,12 +124,13 @@ func (r *replica) runTables(ctx context.Context) error {
 			return nil
 		})
 		if db.IsDamaged() {
+			r.setBuilt(false)
 			return tables.ErrDamaged
 		}
 		if err != nil {
 			r.log.Debug("the tables are behind", "err", r.explain(err))
 		} else {
-			r.derived.built.Store(oldest > at.Scanned)
+			r.setBuilt(oldest > at.Scanned)
 		}
 		if oldest <= at.Step {
 			r.derived.wakeUp()
@@ -173,7 +179,7 @@ func (r *replica) stepTables(see func(snapshot, *tables.View) error) (seen bool,
 			return err
 		}
 		if len(d.db.Cursor.Unscanned) > 0 {
-			d.built.Store(false)
+			r.setBuilt(false)
 			return scanSome(d.db, v)
 		}
 		view := d.db.View()
