@@ -85,6 +85,43 @@ func TestAPausedWriterGivesNoticeAgain(t *testing.T) {
 	w.want(ann, "x")
 }
 
+func TestANoticeStaysUntilItsRefsOwnWatermarkHasPassed(t *testing.T) {
+	w := newWorld(t, 3)
+	w.push(ann, "x")
+	w.refsLag.Store(true)
+	if w.settle(); len(w.keys(refstore.KindNotice)) != 2 {
+		t.Error("it has gone")
+	}
+}
+
+func TestNoRowIsSettledBesideACountOfItsOwner(t *testing.T) {
+	w := newWorld(t, 3)
+	w.push(ann, "x")
+	w.beforeSwap.Store(new(func(txn refstore.Txn) {
+		if h, _, _ := parseKey(txn.Steps[0].Key); txn.Steps[0].Key.Kind == refstore.KindRows {
+			if err := post(t.Context(), w, notice{holding: h}, w.Epoch()); err != nil {
+				t.Error(err)
+			}
+		}
+	}))
+	if w.must(w.tick()); len(w.keys(refstore.KindRows)) > 0 {
+		t.Error("one is")
+	}
+}
+
+func TestAWideNoticeStaysForTheNoticesThatWereFoldedIntoIt(t *testing.T) {
+	set(t, &MaxRows, 10)
+	w, branches := newWorld(t, 3), numbered("b", 11)
+	w.push(ann, branches...)
+	w.settle()
+	w.push(ann, branches[:3]...)
+	w.must(w.work())
+	w.remove(branches[9:]...)
+	w.must(w.work())
+	w.push(ann, branches[0])
+	w.want(ann, branches[:9]...)
+}
+
 func TestAnUpdateThatTellsNoOwnerIsRefused(t *testing.T) {
 	w := newWorld(t, 3)
 	w.push(ann, "x")
@@ -301,6 +338,20 @@ func TestRowsMoveWithTheSlots(t *testing.T) {
 			w.down.Clear()
 		}
 	}
+}
+
+func TestNoRowIsSettledInALayoutThatSomeWritersLack(t *testing.T) {
+	w := newWorld(t, 1)
+	unaware := refdb.New(w, cache.NewMemory(), stuck{w, w.State()})
+	w.reshard(3)
+	_, err := w.builder().Step(t.Context())
+	w.must(err)
+	w.push(ann, "x")
+	w.settle()
+	_, err = w.update(unaware, NewNotifier(unaware), bob, "x", true)
+	w.must(err)
+	w.build()
+	w.want(ann)
 }
 
 // undo deletes a ref behind its owners' backs, as a recovery may.

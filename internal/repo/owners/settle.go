@@ -205,6 +205,7 @@ func (p *pass) settleOwner(ctx context.Context, in inbox, stored refstore.Result
 		if version, err = p.swap(ctx, relies, steps...); err != nil {
 			return err
 		}
+		settled.Add(float64(len(steps) - 2))
 		if steps[0].Delete {
 			version = refstore.Absent
 		}

@@ -40,6 +40,8 @@ type world struct {
 	editing  sync.Mutex
 	down     sync.Map // of cluster.ShardID
 	tips     atomic.Uint32
+	// refsLag has reads of refs say that their watermarks have yet to rise.
+	refsLag atomic.Bool
 	// beforeSwap, if set, may hold a transaction up.
 	beforeSwap atomic.Pointer[func(refstore.Txn)]
 }
@@ -123,6 +125,8 @@ func (w *world) Read(ctx context.Context, queries ...refstore.Query) []refstore.
 	for i, q := range queries {
 		if w.isDown(q.Key) {
 			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		} else if q.Key.Kind == refstore.KindRef && w.refsLag.Load() {
+			results[i].Watermark.Rows = 1
 		}
 	}
 	return results
@@ -195,8 +199,11 @@ func (w *world) remove(branches ...string) {
 }
 
 // tick raises the watermark past every notice, and has each shard that is up settle its own.
-func (w *world) tick() (failure error) {
-	failure = w.Raise(w.t.Context(), refstore.Fence{Rows: w.Advance()})
+func (w *world) tick() error {
+	return errors.Join(w.Raise(w.t.Context(), refstore.Fence{Rows: w.Advance()}), w.work())
+}
+
+func (w *world) work() (failure error) {
 	for shard := range w.State().Shards {
 		_, err := Settle(w.t.Context(), w.db, shard)
 		failure = errors.Join(failure, err)

@@ -126,6 +126,10 @@ func TestAShardNearItsQuotaKeepsTheRestForDeletions(t *testing.T) {
 	if err := gateway.Try(topic, rival, client.Pack(rival, root)); err == nil || !strings.Contains(err.Error(), "is full") {
 		t.Errorf("a force-push: %v", err)
 	}
+	notice := refstore.Step{Key: refstore.Key{Kind: refstore.KindNotice, Name: "for the deletion"}, Put: []byte{1}}
+	if _, err := gateway.Store.RefDB.Store().Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{notice}}); err != nil {
+		t.Errorf("a notice: %v", err)
+	}
 	gateway.Push(topic, object.ID{}, nil)
 }
 
