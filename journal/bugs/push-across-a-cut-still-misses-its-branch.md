@@ -10,14 +10,19 @@
 
 After a longer outage of both, a push still went on with what could be read.
 
-It now [fails](../exact-listings.md) after those 4 s, unless one replica of the caller's hints that is up to date answers.
+It then [failed](../exact-listings.md) after those 4 s, unless one replica of the caller's hints answered. But that replica could not know of a hint that was written beyond a partition.
+A model testing from outside found 8 of 8 such branches missing.
 
-**What is left, and open.** That replica cannot know of a hint that was written beyond a partition. So a branch that its owner made on the far side, on a shard there, is not shown to a push on this side,
-and `git push origin :` passes over it. A model testing from outside found 8 of 8 such branches missing.
+**How it ended.** [Rows](../rows.md) replaced the hints. A writer tells two of three places, and a reader hears from two or fails.
 
-So it does with a branch whose shard is down and which has no hint, because every replica was lost or its owner had not pushed for 90 days.
+**The limit.** Six to eight nodes have only two sets of shards, A and B, and so no third place. A node that reaches only A cannot tell these pasts apart:
 
-No node on this side can tell that from two dead nodes, with no such branch. To fail in both cases would have a dead shard stop every push of the callers whose hints share its nodes, about a quarter of them on six nodes.
-Refs that are listed in their owner's own shard, by its log, would end this.
+| Past | What a push must do |
+|---|---|
+| B is dead. | Go on, since a dead shard stops only its own refs. |
+| B is cut off, took A for dead, and has made the caller's branch `x`. | Fail, or `git push origin :` passes over `x`. |
 
-**Test.** `TestAPushIsShownItsOwnRefsThoughLinksReturnOneByOne` and `TestAPushFailsIfNothingCanSayWhichRefsAreItsCallers`. `TestAPushIsShownARefThatWasMadeBeyondAPartition` is expected to fail.
+B must make `x`, by the same rule. So the push goes on. The same holds if B dies within 15 s of A's return, before it has handed over its notices. No tip is stale, and a push that names `x` fails.
+To close this, every creation would have to fail while any shard is down. Nine nodes close it too.
+
+**Test.** `TestAPushIsShownARefThatWasMadeBeyondAPartition`. `TestWithTwoDomainsARefBeyondAPartitionIsShownOnlyOnceItEnds` pins the limit.

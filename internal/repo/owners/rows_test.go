@@ -161,32 +161,54 @@ func TestADeadShardStopsOnlyItsOwnRefs(t *testing.T) {
 
 // Each side of a cut takes the other's shards for dead.
 func TestAPushIsShownARefThatWasMadeBeyondAPartition(t *testing.T) {
-	const shards = 4
-	for cut := 1; cut < 1<<shards-1; cut++ {
-		w := newWorld(t, shards)
-		enter := func(side int) {
-			for w.down.Clear(); side > 0; side &= side - 1 {
-				w.down.Store(cluster.ShardID(1+bits.TrailingZeros(uint(side))), true)
-			}
-		}
-		enter(cut)
-		var made []string
-		for _, branch := range w.up(numbered("b", 12)) {
-			if _, err := w.update(w.db, w.notifier, ann, branch, false); err == nil {
-				made = append(made, branch)
-			}
-		}
-		enter(1<<shards - 1 - cut)
-		listing, err := Shown(t.Context(), w.db, request(ann))
-		for _, branch := range made {
-			if err == nil && !slices.Contains(listing.Unread, heads+branch) {
-				t.Errorf("across the cut %04b, the push is not shown %s", cut, branch)
-			}
-		}
-		if err != nil && !errors.Is(err, ErrUnknown) {
-			t.Error(err)
+	for _, shards := range []int{3, 4} {
+		for cut := 1; cut < 1<<shards-1; cut++ {
+			pushAcross(t, shards, cut)
 		}
 	}
+}
+
+// pushAcross takes a bit for each shard on one side.
+func pushAcross(t *testing.T, shards, cut int) {
+	w := newWorld(t, shards)
+	enter := func(side int) {
+		for w.down.Clear(); side > 0; side &= side - 1 {
+			w.down.Store(cluster.ShardID(1+bits.TrailingZeros(uint(side))), true)
+		}
+	}
+	enter(cut)
+	var made []string
+	for _, branch := range w.up(numbered("b", 12)) {
+		if _, err := w.update(w.db, w.notifier, ann, branch, false); err == nil {
+			made = append(made, branch)
+		}
+	}
+	enter(1<<shards - 1 - cut)
+	listing, err := Shown(t.Context(), w.db, request(ann))
+	for _, branch := range made {
+		if err == nil && !slices.Contains(listing.Unread, heads+branch) {
+			t.Errorf("across the cut %04b, the push is not shown %s", cut, branch)
+		}
+	}
+	if err != nil && !errors.Is(err, ErrUnknown) {
+		t.Error(err)
+	}
+}
+
+// This pins a limit. The near side is in one state whether the far side is dead or has made a ref, and must serve in the first case.
+func TestWithTwoDomainsARefBeyondAPartitionIsShownOnlyOnceItEnds(t *testing.T) {
+	w := newWorld(t, 2)
+	w.down.Store(cluster.ShardID(1), true)
+	made := w.up(numbered("b", 8))
+	w.push(ann, made...)
+	w.down.Clear()
+	w.down.Store(cluster.ShardID(2), true)
+	w.want(ann)
+	w.down.Clear()
+	w.want(ann, made...)
+	w.must(w.work())
+	w.down.Store(cluster.ShardID(2), true)
+	w.want(ann, made...)
 }
 
 func TestALargeOwnerIsListedByTheTablesUntilItHasShrunk(t *testing.T) {
