@@ -23,7 +23,7 @@ var (
 	MaxOthers = 10_000
 )
 
-// maxDoubtful is the most records that a listing reads. Past that, the owner tables cost less.
+// Past maxDoubtful records to read, the owner tables take fewer calls, if the answer is small enough to share one.
 var maxDoubtful = limit.Of(16, 2)
 
 // sharedRefs is how many of the latest a shared credential is shown.
@@ -102,7 +102,8 @@ type known struct {
 // suffices reports whether the owner tables have nothing to add, and would cost no less. A push does without huge strangers.
 func (k known) suffices(req Request) bool {
 	lacksOthers := k.lacksOthers || k.lacksHuge && !req.sparesHuge()
-	return !k.lacksOwn && !lacksOthers && len(k.doubtful) <= maxDoubtful
+	costsMore := len(k.doubtful) > maxDoubtful && len(k.doubtful)+len(k.own)+len(k.others) < usualRefs
+	return !k.lacksOwn && !lacksOthers && !costsMore
 }
 
 func (req Request) sparesHuge() bool { return req.ForPush && !req.Shared }

@@ -1,6 +1,7 @@
 package refdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,8 +48,8 @@ type Update struct {
 	// PendingPack, if not nil, is a committed or sideloaded pack of Positions positions to append to Line.
 	PendingPack *PendingPack
 	Positions   int
-	// Permit, if not nil, is asked before each transaction. It checks the update against a catalog that is at least
-	// as new as watermark, and returns that catalog's revision.
+	// Permit, if not nil, is asked before each transaction. It checks the update against this node's catalog, once that is at least
+	// as new as watermark, and returns no later revision than that catalog's.
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
 	// Notify is asked last. It tells the ref's owners in epochs that watermark admits, and returns what that relies on. It is an
 	// owners.Notifier's, and may be nil only where no rows are kept.
@@ -145,7 +146,8 @@ func (db *DB) notify(ctx context.Context, u Update, txn *refstore.Txn, from, nex
 		return nil
 	}
 	relies, err := u.Notify(ctx, from, next, db.watermark.Load().Rows)
-	txn.Relies.Rows, txn.Relies.Policy = relies.Rows, oldest(txn.Relies.Policy, relies.Policy)
+	txn.Relies.Rows = relies.Rows
+	txn.Relies.Policy = cmp.Or(txn.Relies.Policy, relies.Policy) // Permit went by this node's catalog too, and did so earlier.
 	return err
 }
 
@@ -311,10 +313,9 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 	return built.Append(u.PendingPack.at, u.Positions), nil
 }
 
-// oldest takes zero for none.
-func oldest[T cluster.Epoch | int64](a, b T) T {
-	if a == 0 || b == 0 {
-		return max(a, b)
+func oldest(a, b cluster.Epoch) cluster.Epoch {
+	if a == 0 {
+		return b
 	}
 	return min(a, b)
 }
