@@ -31,6 +31,7 @@ type Gateway struct {
 // New returns a Gateway over a cluster.
 func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 	registry := catalog.NewMemory(*c.State())
+	c.Follow(registry)
 	quotas := quota.NewMeter(registry)
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
 		Catalog:  registry,

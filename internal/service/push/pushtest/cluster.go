@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,7 @@ type Cluster struct {
 	keys      auth.Keys
 	grace     *time.Duration
 	recovered *cluster.Epoch
+	followed  *atomic.Pointer[cluster.Source]
 }
 
 // NewCluster returns an empty Cluster.
@@ -51,7 +53,7 @@ func NewCluster(t testing.TB) *Cluster {
 		Repo: &cluster.Repo{
 			ID: 1, Name: "demo", Trunk: Trunk, LandingKey: cluster.LandingKey{Salt: rand.Text()}, Listing: cluster.NewRepo("").Listing,
 		},
-		t: t, grace: new(time.Duration), recovered: new(cluster.Epoch),
+		t: t, grace: new(time.Duration), recovered: new(cluster.Epoch), followed: new(atomic.Pointer[cluster.Source]),
 	}
 	secrets := auth.Secrets{rand.Text()}
 	c.keys = secrets.Keys(secrets.NewKeys())
@@ -90,8 +92,14 @@ func (c *Cluster) Snapshot() {
 func (c *Cluster) State() *cluster.State {
 	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
 	state.Grace, state.Recovered, state.LastRepo = *c.grace, *c.recovered, c.Repo.ID
+	if followed := c.followed.Load(); followed != nil {
+		state.Revision = (*followed).State().Revision
+	}
 	return state
 }
+
+// Follow gives State the revisions of a catalog that a test has beside it, and enforces.
+func (c *Cluster) Follow(catalog cluster.Source) { c.followed.Store(&catalog) }
 
 // SetGrace sets the grace period, which is zero at first.
 func (c *Cluster) SetGrace(grace time.Duration) { *c.grace = grace }
