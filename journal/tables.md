@@ -53,4 +53,5 @@ cores to spare for compaction. That took about two thirds as much CPU again, in 
 
 - One loop kept the cursor and began the reads of packs. With 64 reads hanging it never saw that its tables were damaged. The benchmark found that, by hanging.
 - The queue was first keyed by revision. A scan and a replay can share one, and a read that ended late would then have removed the other's place. It is keyed by a count of updates.
+- A miss could skip one listing, since every tip is a root. But a listed tip may lie in a lost pack of its base, which no table need have, and would then be called absent. That was tried, and taken back.
 - With exact tables, a push still walked its caller's other branches after a shard had failed it: see [the outage](bugs/outage-sends-pushes-through-every-ref.md).
