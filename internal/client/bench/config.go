@@ -14,6 +14,7 @@ type Config struct {
 	Progress io.Writer
 
 	Warmup, Duration time.Duration // in whole seconds
+	Cooldown         time.Duration // after those, in which only the timeline is measured
 	Timeout          time.Duration // after which an operation is a miss
 	Files            int           // in the first commit, if the repository is empty
 
@@ -28,6 +29,8 @@ type Config struct {
 	MaxCommands int
 
 	Rate    float64 // pushes a second, arriving at random whatever the server does
+	Surge   float64 // multiplies Rate and Reads in the measured time, if it is over 1
+	Herd    int     // further pushes, which all fall due as the measured time begins
 	Clients int     // if set, so many clients push without pause instead
 	Users   int     // each working on one branch at a time
 	Skew    float64 // the busiest fraction f of users make the fraction f^(1/Skew) of pushes
@@ -37,6 +40,7 @@ type Config struct {
 	Keep   float64 // the fraction of finished branches that are not deleted
 
 	Fetches float64 // after each push, of its branch, by name
+	Reads   float64 // such fetches a second of whichever branch was pushed last, however few pushes succeed
 	NoTags  bool
 	Scatter float64 // the fraction of those fetches whose requests each reach another node
 	Polls   float64 // plain fetches a second that find nothing new

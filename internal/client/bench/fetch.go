@@ -18,6 +18,7 @@ const fetchDelay = 50 * time.Millisecond
 
 // followPush starts the fetches of a commit that was just acknowledged, as CI and reviewers would.
 func (r *run) followPush(b *branch, pushed *commit) {
+	r.latest.Store(&gain{b, pushed, pushed.parent})
 	for i := range atRandom(r.Fetches) {
 		switch {
 		case !r.Ordinary:
@@ -54,6 +55,18 @@ func (r *run) readSoon(b *branch, pushed *commit, reader string, request remote.
 		_, checking, err := r.fetchBranch(s, b, pushed.parent, request)
 		r.record.Ended(series, s.Node(), due.Add(checking), err)
 	})
+}
+
+// readLatest has a reader fetch the branch that was pushed last.
+func (r *run) readLatest(due time.Time) {
+	latest := r.latest.Load()
+	if latest == nil {
+		return
+	}
+	s := r.open(r.readerName(rand.N(r.Users)), r.ReadToken, due)
+	defer s.Close()
+	_, checking, err := r.fetchBranch(s, latest.branch, latest.owned, remote.Fetch{})
+	r.record.Ended("fetch/branch", s.Node(), due.Add(checking), err)
 }
 
 func (r *run) readerName(i int) string { return fmt.Sprintf("%s-reader-%d", r.name, i) }

@@ -32,6 +32,8 @@ type run struct {
 	tokens sync.Map // of those users who have their own, by name
 
 	day day
+	// latest is the last push to a branch that was acknowledged.
+	latest atomic.Pointer[gain]
 
 	users, landers *crowd
 	gits           *gitFolder
@@ -108,7 +110,11 @@ func (r *run) schedule() {
 
 func (r *run) startLoad(ctx context.Context) {
 	if r.Clients == 0 {
-		r.arrivals(ctx, report.Push, r.Rate, r.push)
+		r.surging(ctx, report.Push, r.Rate, r.push)
+	}
+	r.surging(ctx, report.Fetch, r.Reads, r.readLatest)
+	for range r.Herd {
+		r.launch(report.Push, r.measured, r.push)
 	}
 	inSandboxes := func(series string, perSecond float64, operation func(ctx context.Context, dir, url string) error) {
 		r.arrivals(ctx, series, perSecond*(1-r.Simulate), func(due time.Time) { r.inSandbox(ctx, series, due, operation) })
@@ -136,13 +142,23 @@ func (r *run) startLoad(ctx context.Context) {
 
 // arrivals starts an operation at each moment of a Poisson process, whether or not the last has ended.
 func (r *run) arrivals(ctx context.Context, series string, perSecond float64, operation func(due time.Time)) {
+	r.arrivalsBetween(ctx, r.start, r.end.Add(r.Cooldown), series, perSecond, operation)
+}
+
+// surging is arrivals, with the Surge.
+func (r *run) surging(ctx context.Context, series string, perSecond float64, operation func(due time.Time)) {
+	r.arrivals(ctx, series, perSecond, operation)
+	r.arrivalsBetween(ctx, r.measured, r.end, series, perSecond*(r.Surge-1), operation)
+}
+
+func (r *run) arrivalsBetween(ctx context.Context, from, to time.Time, series string, perSecond float64, operation func(due time.Time)) {
 	if perSecond <= 0 {
 		return
 	}
 	r.pending.Go(func() {
-		for next := r.start; ; {
+		for next := from; ; {
 			due := next.Add(time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)))
-			if !due.Before(r.end) || !wait.Until(ctx, due) {
+			if !due.Before(to) || !wait.Until(ctx, due) {
 				return
 			}
 			r.launch(series, due, operation)
