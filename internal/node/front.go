@@ -64,9 +64,9 @@ func (n *node) listen(context.Context) error {
 func (n *node) route(w http.ResponseWriter, r *http.Request) {
 	switch handler := n.front.handler.Load(); {
 	case r.URL.Path == "/healthz":
-		answerCheck(w, "")
+		answerCheck(w, r, "")
 	case r.URL.Path == "/readyz":
-		answerCheck(w, cmp.Or(n.unready(), alreadyTried(r)))
+		answerCheck(w, r, cmp.Or(n.unready(), alreadyTried(r)))
 	case handler == nil:
 		n.refuseWhileStarting(w)
 	default:
@@ -100,7 +100,8 @@ func alreadyTried(r *http.Request) string {
 	return ""
 }
 
-func answerCheck(w http.ResponseWriter, trouble string) {
+func answerCheck(w http.ResponseWriter, r *http.Request, trouble string) {
+	gateway.NoteProbe(r)
 	if trouble != "" {
 		http.Error(w, "not ready: "+trouble, http.StatusServiceUnavailable)
 		return

@@ -197,7 +197,11 @@ func (n *node) connect(ctx context.Context) (err error) {
 	n.onStop(n.server.Close)
 	n.background(n.yieldAddress)
 	n.background(n.watchCores)
-	n.background(admit.MeasureCores)
+	n.background(func(ctx context.Context) {
+		if err := admit.Cores.Run(ctx); err != nil {
+			n.fail(fmt.Errorf("pacing clients: %w", err))
+		}
+	})
 	if err := n.checkAddress(ctx); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
@@ -16,8 +17,11 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
+// The permits here bound the work that has passed the gate (gate.go), and waits for other nodes or for clients.
+//
 // A short request, whose client cannot keep us waiting, works with one of the node's permits. On its way there it
 // passes the queues of its ref and its shard, so that a hot ref or a dead shard can take only a few of those permits
 // (promise 5). A long transfer takes none of them, and has queues of its own.
@@ -25,10 +29,8 @@ const (
 	permitsPerCore = 16
 	minNodePermits = 128
 	maxNodePermits = 512
-	// While the cores are not busy there are up to widePermits.
+	// While requests stay quick there are up to widePermits.
 	widePermits = 1024
-	// Among manyShards, requests spend most of their time waiting to share calls. Fewer permits would only make those calls smaller.
-	manyShards = 16
 	// One shard's requests may take shardSixteenths of the permits, and one ref's may take refPermits. Any two shards
 	// must overfill the node: only pushes that wait for its permits make an overload reach the advertisements.
 	shardSixteenths = 9
@@ -39,14 +41,11 @@ const (
 	spanningSixteenths = 4
 
 	// An upload comes to have up to uploadBytes. If more began than fit, each would get a part, and wait for the others.
-	uploadBytes         = 6 << 20
-	uploadPermits       = 256
-	callerUploadPermits = 64
-	downloadPermits     = 512
-	longPushPermits     = 512
-	bucketPermits       = 512
-	indexerPermits      = 512
-	apiPermits          = 64
+	uploadBytes     = 6 << 20
+	uploadPermits   = 256
+	downloadPermits = 512
+	asidePermits    = 512
+	apiPermits      = 64
 	// One credential may have as many streamed requests open as can upload and download at once. Its pushes and its fetches
 	// count apart, so that no push waits behind a clone.
 	streamPermits = uploadPermits + downloadPermits
@@ -125,12 +124,15 @@ func (c *Call) releaseMemory() {
 // anyShard is the queue of listings that need shards other than a named ref's.
 const anyShard cluster.ShardID = 0
 
-type admission struct {
-	refs, guests  *admit.Queues[refstore.Key]
-	shards        *admit.Queues[cluster.ShardID]
-	callerUploads *admit.Queues[admit.Caller]
+// What a request may step aside to wait for.
+const theBucket, theIndexer = "bucket", "indexer"
 
-	spanning, node, uploads, downloads, longPushes, bucket, indexer, api *admit.Queues[struct{}]
+type admission struct {
+	refs, guests *admit.Queues[refstore.Key]
+	shards       *admit.Queues[cluster.ShardID]
+	aside        *admit.Queues[string]
+
+	spanning, node, uploads, downloads, api *admit.Queues[struct{}]
 
 	// heat counts only the pushes of several refs.
 	heat    admit.Heat[refstore.Key]
@@ -142,27 +144,23 @@ type admission struct {
 	landers *otter.Cache[admit.Caller, struct{}]
 }
 
-func newAdmission(catalog cluster.Source) *admission {
+func newAdmission() *admission {
 	nodePermits := min(max(permitsPerCore*cores.Count, minNodePermits), maxNodePermits)
-	node := admit.NewWideningQueues[struct{}]("node", nodePermits, widePermits, maxWaiting).
-		WideWhile(func() bool { return len(catalog.State().Shards) >= manyShards })
+	node := admit.NewWideningQueues[struct{}]("node", nodePermits, widePermits, maxWaiting)
 	return &admission{
-		refs:          admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
-		guests:        admit.NewQueues[refstore.Key]("ref_guest", guestPermits, maxRefWaiting),
-		shards:        admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
-		spanning:      admit.NewSubqueues[struct{}]("shards", node, spanningSixteenths),
-		node:          node,
-		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadPermits, maxWaiting),
-		uploads:       admit.NewQueues[struct{}]("upload", budget.Memory.Fits(uploadBytes, uploadPermits), maxWaiting).WithSpares(),
-		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting).WithSpares(),
-		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting).WithSpares(),
-		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
-		indexer:       admit.NewQueues[struct{}]("indexer", indexerPermits, maxWaiting),
-		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
-		streams:       admit.NewQueues[streamKey]("credential_stream", streamPermits, maxWaiting).WithSpares(),
-		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
-		open:          admit.Shares{Most: openBudgetBytes},
-		spareOpen:     admit.Shares{Most: spareOpenBytes},
+		refs:      admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
+		guests:    admit.NewQueues[refstore.Key]("ref_guest", guestPermits, maxRefWaiting),
+		shards:    admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
+		spanning:  admit.NewSubqueues[struct{}]("shards", node, spanningSixteenths),
+		node:      node,
+		uploads:   admit.NewQueues[struct{}]("upload", budget.Memory.Fits(uploadBytes, uploadPermits), maxWaiting).WithSpares(),
+		downloads: admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting).WithSpares(),
+		aside:     admit.NewQueues[string]("aside", asidePermits, maxWaiting),
+		api:       admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
+		streams:   admit.NewQueues[streamKey]("credential_stream", streamPermits, maxWaiting).WithSpares(),
+		buffers:   semaphore.NewWeighted(bufferBudgetBytes),
+		open:      admit.Shares{Most: openBudgetBytes},
+		spareOpen: admit.Shares{Most: spareOpenBytes},
 
 		subjectSpareOpen: admit.Shares{Most: subjectSpareOpenBytes},
 		landers:          otter.Must(&otter.Options[admit.Caller, struct{}]{MaximumSize: maxLanders}),
@@ -174,7 +172,7 @@ func newAdmission(catalog cluster.Source) *admission {
 //	ref -> shard -> node
 //
 // The node's permits are for short work. So a request that turns out to be long, or that waits for the bucket or the indexer,
-// gives back all that it has and joins the queue for such requests instead: see becomeLong, awaitBucket and awaitIndexer.
+// gives back all that it has and joins the queue for such requests instead: see becomeLong and awaiting.
 type permits struct {
 	gateway *Gateway
 	call    *Call
@@ -204,35 +202,46 @@ func (p *permits) onEnd(leave func()) {
 	p.leaves = append(p.leaves, leave)
 }
 
-// pushStage is the stage of a push's advertisement. A landing is the last work to be shed, but Git does not say what it
-// will push until it has the advertisement. So that of a caller who has lately landed a change counts as begun.
-func (p *permits) pushStage() admit.Stage {
-	if _, lands := p.gateway.admission.landers.GetIfPresent(p.call.caller()); lands {
-		return admit.Begun
-	}
-	return admit.New
-}
-
 // enterNode takes one of the node's permits.
-func (p *permits) enterNode(ctx context.Context, stage admit.Stage) error {
-	err := enter(ctx, p, p.gateway.admission.node, struct{}{}, stage)
+func (p *permits) enterNode(ctx context.Context) error {
+	err := enter(ctx, p, p.gateway.admission.node, struct{}{}, p.call.stage())
 	p.working.Store(err == nil)
 	p.short.Store(err == nil)
 	return err
 }
 
 // enterShard is enterNode for a request that needs a ref's shard, or that of any ref if ref is empty.
-func (p *permits) enterShard(ctx context.Context, ref string, stage admit.Stage) error {
+func (p *permits) enterShard(ctx context.Context, ref string) error {
 	if state := p.gateway.Catalog.State(); len(state.Shards) > 1 {
-		shard := anyShard
+		shard, stage := anyShard, p.call.stage()
 		if ref != "" {
 			shard = state.Owners[p.key(ref).Slot()]
+			var stop context.CancelFunc
+			ctx, stop = p.whileUp(ctx, p.key(ref))
+			defer stop()
+		}
+		if p.call.op == opListRefs { // No one knew at its first request that it would need a slow shard.
+			stage = admit.New
 		}
 		if err := enter(ctx, p, p.gateway.admission.shards, shard, stage); err != nil {
 			return err
 		}
 	}
-	return p.enterNode(ctx, stage)
+	return p.enterNode(ctx)
+}
+
+// whileUp returns a context for a wait behind others who need some refs. It ends early if the shard of one of those is down.
+func (p *permits) whileUp(ctx context.Context, keys ...refstore.Key) (context.Context, context.CancelFunc) {
+	g := p.gateway
+	isDown := func(key refstore.Key) bool {
+		return g.ShardDown != nil && g.ShardDown(g.Catalog.State().Owners[key.Slot()])
+	}
+	return timeouts.WithLimit(ctx, timeouts.ShardCall, func() time.Duration {
+		if slices.ContainsFunc(keys, isDown) {
+			return 0
+		}
+		return time.Hour
+	})
 }
 
 // enterRefs is enterNode for a push. One of several refs, which are in order, passes only the queue of the hottest, since it
@@ -243,6 +252,8 @@ func (p *permits) enterRefs(ctx context.Context, refs []string) error {
 	for i, ref := range refs {
 		keys[i] = p.key(ref)
 	}
+	ctx, stop := p.whileUp(ctx, keys...)
+	defer stop()
 	hottest := keys[0]
 	if len(keys) > 1 {
 		var leave func()
@@ -262,7 +273,7 @@ func (p *permits) enterRefs(ctx context.Context, refs []string) error {
 	}
 	owners := &p.gateway.Catalog.State().Owners
 	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[hottest.Slot()] }) {
-		return p.enterShard(ctx, hottest.Name, admit.Begun)
+		return p.enterShard(ctx, hottest.Name)
 	}
 	return p.enterSpanning(ctx)
 }
@@ -272,18 +283,15 @@ func (p *permits) enterSpanning(ctx context.Context) error {
 	if err := enter(ctx, p, p.gateway.admission.spanning, struct{}{}, admit.Begun); err != nil {
 		return err
 	}
-	return p.enterNode(ctx, admit.Begun)
+	return p.enterNode(ctx)
 }
 
 func (p *permits) key(ref string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: p.call.Repo.ID, Name: ref}
 }
 
-// upload admits a push that goes at the pace of its client.
+// upload admits a push that is long, or goes at the pace of its client.
 func (p *permits) upload(ctx context.Context) error {
-	if err := enter(ctx, p, p.gateway.admission.callerUploads, p.call.caller(), admit.Bulk); err != nil {
-		return err
-	}
 	return enter(ctx, p, p.gateway.admission.uploads, struct{}{}, admit.Bulk)
 }
 
@@ -303,24 +311,18 @@ func (p *permits) becomeLong(ctx context.Context) error {
 		return p.download(ctx)
 	}
 	p.end()
-	return enter(ctx, p, p.gateway.admission.longPushes, struct{}{}, admit.Bulk)
+	return p.upload(ctx)
 }
 
-// awaitBucket moves a request that the bucket keeps waiting to the bucket's queue, if it has one of the node's
-// permits. So a bucket that hangs delays only those who need it.
-func (p *permits) awaitBucket(ctx context.Context) error {
-	if !p.stepAside() {
-		return nil
+// awaiting returns a function that moves a request to the queue of what keeps it waiting, if it has one of the node's permits.
+// So a bucket that hangs delays only those who need it.
+func (p *permits) awaiting(what string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if !p.stepAside() {
+			return nil
+		}
+		return enter(ctx, p, p.gateway.admission.aside, what, admit.Begun)
 	}
-	return enter(ctx, p, p.gateway.admission.bucket, struct{}{}, admit.Begun)
-}
-
-// awaitIndexer does the same for one that is about to wait for the indexer, which after a restart may be far behind.
-func (p *permits) awaitIndexer(ctx context.Context) error {
-	if !p.stepAside() {
-		return nil
-	}
-	return enter(ctx, p, p.gateway.admission.indexer, struct{}{}, admit.Begun)
 }
 
 // stepAside gives back the permits of a request that has one of the node's, and reports whether it had.

@@ -563,10 +563,11 @@ func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
 		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit = 0; return nil })
 		var refused atomic.Int64
 		var flood sync.WaitGroup
-		for range 2000 {
+		for range 4000 {
+			time.Sleep(time.Millisecond)
 			flood.Go(func() {
 				status, text := s.do("greedy", s.writer, advertisePush, nil)
-				if status == http.StatusServiceUnavailable && strings.Contains(text, "overloaded") {
+				if status == http.StatusTooManyRequests && strings.Contains(text, "overloaded") {
 					refused.Add(1)
 				} else if status != http.StatusOK {
 					t.Errorf("%d %s", status, text)
@@ -597,16 +598,26 @@ func TestOverloadSparesThoseWhoLandChanges(t *testing.T) {
 		delay.Store(int64(time.Second))
 		var crowd sync.WaitGroup
 		defer crowd.Wait()
-		for i := range 3000 {
-			crowd.Go(func() { s.do(fmt.Sprint(i), s.writer, advertisePush, nil) })
-		}
-		synctest.Wait()
-		for user, want := range map[string]int{"lander": http.StatusOK, "latecomer": http.StatusServiceUnavailable} {
+		for i := range 6000 {
 			crowd.Go(func() {
-				if status, text := s.do(user, s.writer, advertisePush, nil); status != want {
-					t.Errorf("the %s got %d %s", user, status, text)
-				}
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				s.do(fmt.Sprint(i), s.writer, advertisePush, nil)
 			})
+		}
+		time.Sleep(5 * time.Second)
+		var landers, latecomers atomic.Int64 // who were refused
+		for i := range 20 {
+			for user, refused := range map[string]*atomic.Int64{"lander": &landers, fmt.Sprint("latecomer", i): &latecomers} {
+				crowd.Go(func() {
+					if status, _ := s.do(user, s.writer, advertisePush, nil); status != http.StatusOK {
+						refused.Add(1)
+					}
+				})
+			}
+			time.Sleep(25 * time.Millisecond)
+		}
+		if crowd.Wait(); landers.Load() > 0 || latecomers.Load() == 0 {
+			t.Errorf("the lander was refused %d times, and latecomers %d", landers.Load(), latecomers.Load())
 		}
 	})
 }

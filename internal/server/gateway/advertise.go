@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/fetch"
-	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -32,6 +31,9 @@ var (
 func (g *Gateway) advertise(ctx context.Context, x *exchange, service string, version int) (err error) {
 	w := protocol.NewWriter(&x.out)
 	if service == serviceFetch && version == 2 {
+		if err := x.permits.enterNode(ctx); err != nil { // It needs no permit, but what follows does, and is not shed.
+			return err
+		}
 		protocol.WriteCapabilities(w, fetchCapabilitiesV2)
 		return w.Send()
 	}
@@ -59,9 +61,9 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	g.contention.beforeAdvertising(ctx, x.Call)
 	x.permits.pushes = true
 	if x.Scope == "" {
-		err = x.permits.enterNode(ctx, x.permits.pushStage())
+		err = x.permits.enterNode(ctx)
 	} else {
-		err = x.permits.enterShard(ctx, "", x.permits.pushStage())
+		err = x.permits.enterShard(ctx, "")
 	}
 	if err != nil {
 		return err
@@ -143,7 +145,7 @@ const maxNotedPrefixes = 64
 func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) (advertise.FetchListing, error) {
 	named := advertise.NamedRef(prefixes)
 	g.contention.beforeListing(ctx, x.Call, named)
-	if err := x.permits.enterShard(ctx, named, admit.NewFetch); err != nil {
+	if err := x.permits.enterShard(ctx, named); err != nil {
 		return advertise.FetchListing{}, err
 	}
 	before := g.Catalog.State()

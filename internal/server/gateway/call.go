@@ -74,6 +74,10 @@ func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
 		return nil
 	}
 	problem := problemFrom(err)
+	isShed := problem == errOverloaded
+	if isShed && c.isGit() {
+		problem = &Problem{http.StatusTooManyRequests, problem.Message} // Git's own retries catch no other status.
+	}
 	observe(c.op, problem.Status, time.Since(c.start))
 	if problem.Status == statusClientGone || c.isChallenged(problem) {
 		c.log(ctx, slog.LevelDebug, "refused", err) // No one is shown these.
@@ -81,13 +85,13 @@ func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
 	}
 	log, level, outcome := &to.refusals, slog.LevelInfo, "refused"
 	switch {
-	case problem.Status >= http.StatusInternalServerError && problem != errOverloaded:
+	case problem.Status >= http.StatusInternalServerError && !isShed:
 		log, level, outcome = &to.failures, slog.LevelWarn, "failed"
 	case c.Who.ID == "":
 		log = &to.strangers
 	}
 	// To log each request of an overload or a race would add to it.
-	isRoutine := problem == errNoToken || problem == errOverloaded || push.ReasonOf(err) == push.Stale
+	isRoutine := problem == errNoToken || isShed || push.ReasonOf(err) == push.Stale
 	if isRoutine || !log.lines.Allow() {
 		log.mention(level, problem.Status, c.ID)
 		level = slog.LevelDebug

@@ -17,7 +17,6 @@ import (
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -261,7 +260,7 @@ func (g *Gateway) awaitDownShards(ctx context.Context, c *Call, results []push.R
 	if len(down) == 0 || len(down) == len(open) {
 		return
 	}
-	if err := p.enterShard(ctx, refs[0], admit.Begun); err != nil {
+	if err := p.enterShard(ctx, refs[0]); err != nil {
 		for _, i := range down {
 			results[i].Err = err
 		}

@@ -21,7 +21,7 @@ func (g *Gateway) FillDownloads(ctx context.Context) {
 
 // FillLongPushes gives two strangers all the permits for long pushes that they can get, for good.
 func (g *Gateway) FillLongPushes(ctx context.Context) {
-	fill(ctx, g.admission.longPushes, func(i int) string { return fmt.Sprint(i % 2) })
+	fill(ctx, g.admission.uploads, func(i int) string { return fmt.Sprint(i % 2) })
 }
 
 func fill(ctx context.Context, queue *admit.Queues[struct{}], credential func(i int) string) {

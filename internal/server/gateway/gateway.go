@@ -99,7 +99,7 @@ func New(config Config) *Gateway {
 		config.Tokens = auth.NewChecker(config.Catalog)
 	}
 	g := &Gateway{
-		Config: config, admission: newAdmission(config.Catalog), logs: newLogs(),
+		Config: config, admission: newAdmission(), logs: newLogs(),
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}

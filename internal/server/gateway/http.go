@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -18,6 +19,8 @@ const (
 	// A client may keep us waiting this long for what it sends, and for it to read what we send.
 	httpStallLimit = 30 * time.Second
 	readStallLimit = 2 * time.Minute
+
+	maxRetrySeconds = 5
 
 	advertisementPath = "/info/refs"
 )
@@ -189,6 +192,10 @@ func writeRefusal(w http.ResponseWriter, call *Call, problem *Problem, contentTy
 		header.Set("WWW-Authenticate", `Basic realm="Coppice"`)
 	case http.StatusServiceUnavailable:
 		header.Set("Retry-After", "2")
+	case http.StatusTooManyRequests:
+		if call.isGit() { // Git waits for exactly as long, so a herd would come back together.
+			header.Set("Retry-After", strconv.Itoa(1+rand.N(maxRetrySeconds)))
+		}
 	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpStallLimit))
 	w.WriteHeader(problem.Status)

@@ -130,7 +130,7 @@ func LoadTLS(certFile, keyFile string) (*tls.Config, error) {
 	c := &certificate{certFile: certFile, keyFile: keyFile, current: &first, checked: time.Now()}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12, GetCertificate: c.get,
-		NextProtos: []string{protocolHTTP1, protocolHTTP2}, GetConfigForClient: http2.admit,
+		NextProtos: []string{protocolHTTP1, protocolHTTP2}, GetConfigForClient: admitHello,
 		DynamicRecordSizingDisabled: true, // Each record is a system call, and Git has no use for part of an answer.
 	}, nil
 }

@@ -109,7 +109,7 @@ func TestOneCredentialHasABoundedNumberOfShortRequestsOpen(t *testing.T) {
 			}
 			conns = append(conns, s.open(uploadPack, fmt.Sprint("Content-Length: ", bodyBytes)))
 		}
-		if own, others := status(s.writer), status(s.Token(auth.Read)); own != http.StatusServiceUnavailable || others != http.StatusOK {
+		if own, others := status(s.writer), status(s.Token(auth.Read)); own != http.StatusTooManyRequests || others != http.StatusOK {
 			t.Errorf("past the bound, the credential got %d, and another %d", own, others)
 		}
 		for _, conn := range conns {

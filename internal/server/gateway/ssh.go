@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -128,7 +129,10 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 	ctx, hangUp := context.WithCancel(s.open)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	_ = raw.SetDeadline(time.Now().Add(loginTimeout)) // It fails only if the handshake will.
+	if awaitHandshake(ctx, seat, admit.Caller{Credential: seat.Network()}, admit.New, loginTimeout) != nil {
+		_, _ = io.WriteString(raw, errOverloaded.Message+"\r\n") // A client skips any line before the version, and ssh -v shows it.
+		return
+	}
 	proxy := &proxied{Conn: seat.Metered()}
 	backlog := &backlog{proxied: proxy, shares: &s.unread}
 	conn, channels, requests, err := ssh.NewServerConn(backlog, s.configure(ctx))

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/fetch"
-	"coppice.dev/coppice/internal/support/admit"
 )
 
 // errGlobInLastPlace answers a fetch that wants a canary.
@@ -64,7 +63,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := g.Vouch(ctx, x.Call); err != nil { // Caches may have all that it asks for.
 			return err
 		}
-		if err := x.permits.enterNode(ctx, admit.Begun); err != nil {
+		if err := x.permits.enterNode(ctx); err != nil {
 			return err
 		}
 		req := g.fetchRequest(x, args)
@@ -101,7 +100,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 		return err
 	}
 	if x.buffered {
-		err = x.permits.enterNode(ctx, admit.Begun)
+		err = x.permits.enterNode(ctx)
 	} else {
 		err = x.permits.download(ctx)
 	}

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
@@ -36,7 +37,8 @@ const (
 // wrap is the one way in for every request that has a credential. In order, it
 //
 //   - learns who is calling and what they may do, by identify;
-//   - admits the call: its connection and its memory count for its credential, which this node must be able to vouch for;
+//   - admits the call: its connection and its memory count for its credential, which this node must be able to vouch for,
+//     and it waits for its turn at the gate;
 //   - runs work on a budget, until the client leaves or the credential is revoked;
 //   - and records the outcome, which for a panic is "unknown".
 //
@@ -61,10 +63,11 @@ func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work
 }
 
 func (g *Gateway) admit(ctx context.Context, c *Call) error {
-	if !lobby.SeatOf(ctx).Claim(c.Who.ID) {
+	if !lobby.SeatOf(ctx).Claim(c.Who.ID) || c.Hold(c.bodyBytes) != nil {
+		admit.Cores.NoteTurnedAway(c.Who.ID)
 		return errOverloaded
 	}
-	err := c.Hold(c.bodyBytes)
+	err := c.passGate(ctx)
 	if err == nil && c.proof == InTouch {
 		err = g.Vouch(ctx, c)
 	}
@@ -74,8 +77,8 @@ func (g *Gateway) admit(ctx context.Context, c *Call) error {
 
 // run gives work its budget. Whenever that has it wait, the request is long.
 func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) error) error {
-	ctx = objectdb.OnIndexerWait(ctx, c.permits.awaitIndexer)
-	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.permits.awaitBucket))
+	ctx = objectdb.OnIndexerWait(ctx, c.permits.awaiting(theIndexer))
+	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.permits.awaiting(theBucket)))
 	defer cancel(nil)
 	onlyReads := c.limits == &budget.Fetch && c.op != opLFSUpload
 	if c.Who.Access == auth.Admin && c.limits != &budget.Operator {

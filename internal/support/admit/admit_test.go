@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -12,8 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 // These tests run on synctest's clock, so their times are exact and take no time.
@@ -25,8 +22,8 @@ func TestCredentialsThenUsersTakeTurns(t *testing.T) {
 		callers[queue.push(who, New)] = who.Credential + who.User
 	}
 	var got []string
-	for w := queue.pop(); w != nil; w = queue.pop() {
-		got = append(got, callers[w])
+	for queue.len > 0 {
+		got = append(got, callers[queue.pop(false)])
 	}
 	if want := []string{"a1", "b1", "a2", "b1", "a1", "a1"}; !slices.Equal(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
@@ -40,8 +37,19 @@ func TestBegunWorkOvertakesOnlyItsOwnCredentialsNewWork(t *testing.T) {
 	var queue fairQueue
 	old, other := queue.push(Caller{"a", "1"}, New), queue.push(Caller{"b", "1"}, New)
 	begun, later := queue.push(Caller{"a", "2"}, Begun), queue.push(Caller{"a", "3"}, Begun)
-	for i, want := range []*waiter{begun, other, later, old, nil} {
-		if queue.pop() != want {
+	for i, want := range []*waiter{begun, other, later, old} {
+		if queue.pop(true) != want {
+			t.Fatalf("turn %d went to another", i)
+		}
+	}
+}
+
+func TestOnlyAUserWhoHasNotBeenServedGoesFirstAsTheNewest(t *testing.T) {
+	var queue fairQueue
+	old := queue.push(Caller{"a", "old"}, New)
+	first, second := queue.push(Caller{"a", "greedy"}, New), queue.push(Caller{"a", "greedy"}, New)
+	for i, want := range []*waiter{second, old, first} {
+		if queue.pop(true) != want {
 			t.Fatalf("turn %d went to another", i)
 		}
 	}
@@ -150,45 +158,6 @@ func TestEachCallerWhoHasNoPermitGetsOneSpare(t *testing.T) {
 	})
 }
 
-// offer sends requests at a rate for a time, each taking 10 ms, and reports on those served.
-func offer(t *testing.T, queues *Queues[int], perSecond int, span time.Duration) (served int, slowest time.Duration) {
-	var mu sync.Mutex
-	var all sync.WaitGroup
-	for i := range perSecond * int(span/time.Second) {
-		all.Go(func() {
-			start := time.Now()
-			leave, err := queues.Enter(t.Context(), 0, Caller{User: fmt.Sprint(i)}, New)
-			if err != nil {
-				return
-			}
-			waited := time.Since(start)
-			time.Sleep(10 * time.Millisecond)
-			leave()
-			mu.Lock()
-			defer mu.Unlock()
-			served++
-			if i > perSecond*int(span/time.Second)/2 {
-				slowest = max(slowest, waited)
-			}
-		})
-		time.Sleep(time.Second / time.Duration(perSecond))
-	}
-	all.Wait()
-	return served, slowest
-}
-
-func TestOverloadKeepsGoodputAndShortWaitsThenRecovers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queues := NewQueues[int]("test", 4, 4096) // 400 a second
-		if served, slowest := offer(t, queues, 800, 10*time.Second); served < 4000 || slowest > overloadTimeout {
-			t.Errorf("at twice capacity, %d were served, the later half within %v", served, slowest)
-		}
-		if served, slowest := offer(t, queues, 250, 2*time.Second); served != 500 || slowest > 0 {
-			t.Errorf("afterwards, %d of 500 were served, within %v", served, slowest)
-		}
-	})
-}
-
 func TestPacerSlowsOnlyACrowd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := NewPacer(1, 10*time.Millisecond, 5, time.Second)
@@ -243,80 +212,20 @@ func crowd(t *testing.T, queues *Queues[int], stage Stage, perSecond int, hold t
 func TestAQueueWidensForASlowNetworkAlone(t *testing.T) {
 	for _, c := range []struct {
 		name      string
-		busy      bool
 		perSecond int
 		hold      time.Duration
 		refuses   bool
 	}{
-		{"a slow network", false, 250, 100 * time.Millisecond, false},
-		{"busy cores", true, 250, 100 * time.Millisecond, true},
-		{"a queue at another node", false, 25, time.Second, true},
-		{"more than the widest", false, 500, 100 * time.Millisecond, true},
+		{"a slow network", 250, 100 * time.Millisecond, false},
+		{"a queue at another node", 30, time.Second, true},
+		{"more than the widest", 500, 100 * time.Millisecond, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			coresBusy.Store(c.busy)
-			defer coresBusy.Store(false)
-			refused := crowd(t, NewWideningQueues[int]("test", 8, 32, 4096), New, c.perSecond, c.hold)
+			refused := crowd(t, NewWideningQueues[int]("test", 8, 32, 64), Begun, c.perSecond, c.hold)
 			if (refused > 0) != c.refuses {
 				t.Errorf("with %s, %d were refused", c.name, refused)
 			}
 		})
-	}
-}
-
-func TestPushesGoBeforeFetchesButDoNotStarveThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queues := NewQueues[int]("test", 2, 4096) // 200 a second
-		both := func(pushRate, fetchRate int) (pushesRefused, fetchesRefused int64) {
-			var fetchers sync.WaitGroup
-			fetchers.Go(func() { fetchesRefused = crowd(t, queues, NewFetch, fetchRate, 10*time.Millisecond) })
-			pushesRefused = crowd(t, queues, New, pushRate, 10*time.Millisecond)
-			fetchers.Wait()
-			return pushesRefused, fetchesRefused
-		}
-		if pushes, fetches := both(160, 400); pushes > 0 || fetches == 0 {
-			t.Errorf("among too many fetches, %d pushes and %d fetches were refused", pushes, fetches)
-		}
-		if pushes, fetches := both(400, 20); pushes == 0 || fetches > 0 {
-			t.Errorf("among too many pushes, %d pushes and %d fetches were refused", pushes, fetches)
-		}
-	})
-}
-
-func TestBackgroundWorkYieldsOnlyToBusyCoresAndNotForEver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		defer coresBusy.Store(false)
-		for busy, want := range map[bool]time.Duration{false: 0, true: maxYield} {
-			coresBusy.Store(busy)
-			began := time.Now()
-			Yield(t.Context())
-			if time.Since(began) != want {
-				t.Errorf("with busy cores %t, it waited %v", busy, time.Since(began))
-			}
-		}
-	})
-}
-
-func TestMoreWorkThanCoresIsMeasured(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	var all sync.WaitGroup
-	defer all.Wait()
-	defer cancel()
-	all.Go(func() { MeasureCores(ctx) })
-	for range 64 {
-		all.Go(func() {
-			for ctx.Err() == nil {
-				for began := time.Now(); time.Since(began) < time.Millisecond; {
-				}
-				runtime.Gosched()
-			}
-		})
-	}
-	for !coresBusy.Load() {
-		if !wait.For(ctx, measureEvery) {
-			t.Fatal("the cores never counted as busy")
-		}
 	}
 }
 
@@ -362,36 +271,6 @@ func TestInventedUserNamesCannotFillAQueueAgainstAnotherCredential(t *testing.T)
 		all.Wait()
 		if greedy.Load() != 1+maxWaiting || modest.Load() != 3 || crowd.Load() != maxWaiting-3 {
 			t.Errorf("%d, %d and %d were admitted", greedy.Load(), modest.Load(), crowd.Load())
-		}
-	})
-}
-
-func TestAQueueThatIsToldToStayWideDoesSoOnBusyCores(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		coresBusy.Store(true)
-		defer coresBusy.Store(false)
-		whole := NewWideningQueues[struct{}]("test", 8, 32, 4096).WideWhile(func() bool { return true })
-		if refused := crowd(t, NewSubqueues[int]("test", whole, 16), New, 250, 100*time.Millisecond); refused > 0 {
-			t.Errorf("%d were refused", refused)
-		}
-	})
-}
-
-func TestNoPushIsRefusedEarlyOnceAPermitWasLeftOverForAFetch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queues := NewQueues[int]("test", 1, 8)
-		work := func(stage Stage, hold time.Duration) error {
-			leave, err := queues.Enter(t.Context(), 0, Caller{}, stage)
-			if err == nil {
-				time.AfterFunc(hold, leave)
-			}
-			return err
-		}
-		if first, second := work(New, newTimeout+overloadTimeout), work(New, 0); first != nil || second == nil {
-			t.Fatalf("the first two pushes got %v and %v", first, second)
-		}
-		if err := errors.Join(work(NewFetch, 2*overloadTimeout), work(New, 0)); err != nil {
-			t.Error(err)
 		}
 	})
 }

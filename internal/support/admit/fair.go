@@ -1,6 +1,9 @@
 package admit
 
-import "container/list"
+import (
+	"container/list"
+	"time"
+)
 
 // fairQueue is a hierarchical round-robin queue. Credentials are served in rotation. Within a credential, begun work
 // goes before new work, so that a backlog waits where it can be refused at no loss. Then its users are served in
@@ -8,6 +11,8 @@ import "container/list"
 type fairQueue struct {
 	root flow
 	len  int
+	// sheddable has the waiters whose Stage is New, oldest first.
+	sheddable list.List
 }
 
 // flow is a node of that tree, and exists only while someone waits below it.
@@ -19,14 +24,19 @@ type flow struct {
 	byName map[string]*flow
 	// waiters is counted in a credential's flow.
 	waiters int
+	// served is set once a user's flow has had a turn.
+	served bool
 }
 
 type waiter struct {
-	who      Caller
-	admitted chan struct{}
-	from     pool // once admitted
-	flow     *flow
-	place    *list.Element // in flow.order
+	who    Caller
+	joined time.Time
+	// answer gets nil once the waiter has a permit, which is from a pool.
+	answer chan error
+	from   pool
+	flow   *flow
+	// place is in flow.order, and agePlace, unless it is nil, in fairQueue.sheddable.
+	place, agePlace *list.Element
 }
 
 func (f *flow) child(name string) *flow {
@@ -68,22 +78,39 @@ func (t *fairQueue) push(who Caller, stage Stage) *waiter {
 	if stage == Begun {
 		staged.parent.order.MoveToFront(staged.place)
 	}
-	w := &waiter{who: who, admitted: make(chan struct{}), flow: staged.child(who.User)}
+	w := &waiter{who: who, joined: time.Now(), answer: make(chan error, 1), flow: staged.child(who.User)}
 	w.place = w.flow.order.PushBack(w)
+	if stage == New {
+		w.agePlace = t.sheddable.PushBack(w)
+	}
 	t.len++
 	staged.parent.waiters++
 	return w
 }
 
-// pop removes the waiter who is to be served next, if any, and sends their flows to the back.
-func (t *fairQueue) pop() *waiter {
-	if t.len == 0 {
-		return nil
+// pop removes the waiter whose turn it is, and sends their flows to the back. It may be told to take the newest of a
+// credential's New work instead. That lets a user go ahead only once, so one who asks often gains nothing.
+func (t *fairQueue) pop(newest bool) *waiter {
+	staged := t.root.rotate().first()
+	newest = newest && staged.name == string(New)
+	user := staged.order.Back().Value.(*flow)
+	if !newest || user.served {
+		user = staged.rotate()
 	}
-	user := t.root.rotate().first().rotate()
+	user.served = true
 	w := user.order.Front().Value.(*waiter)
+	if newest {
+		w = user.order.Back().Value.(*waiter)
+	}
 	t.remove(w)
 	return w
+}
+
+func (t *fairQueue) oldestNew() *waiter {
+	if t.sheddable.Len() == 0 {
+		return nil
+	}
+	return t.sheddable.Front().Value.(*waiter)
 }
 
 func (f *flow) rotate() *flow {
@@ -106,6 +133,9 @@ func (t *fairQueue) remove(w *waiter) {
 	t.len--
 	t.root.byName[w.who.Credential].waiters--
 	w.flow.order.Remove(w.place)
+	if w.agePlace != nil {
+		t.sheddable.Remove(w.agePlace)
+	}
 	for f := w.flow; f.parent != nil && f.order.Len() == 0; f = f.parent {
 		f.parent.order.Remove(f.place)
 		delete(f.parent.byName, f.name)

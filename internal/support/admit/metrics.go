@@ -16,7 +16,7 @@ var (
 	}, []string{"queue"})
 	busySeconds = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_admission_cores_busy_seconds_total",
-		Help: "Time in which work queued for this node's cores, so that fewer requests were let in and background work gave way.",
+		Help: "Time in which clients waited at the gate for this node's cores, and background work gave way.",
 	})
 	paced = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_admission_paced_total",

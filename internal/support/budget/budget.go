@@ -16,7 +16,7 @@
 // client sends or reads Earn more, so an import or a clone of any size pays its own way.
 //
 // A budget also shares out the node. The usual request ends within its first slice of work and holds little memory,
-// so it never waits. Any other queues for cores (cores.go) and for memory permits (memory.go).
+// so it never waits. Any other takes a turn at the gate for each slice (admit.Gate), and queues for memory permits (memory.go).
 //
 // A context with no budget is bounded only by its being done.
 package budget
@@ -37,6 +37,9 @@ const StepBytes = 1 << 10
 
 // ReadBytes is the work of reading one key, among many, from a store.
 const ReadBytes = 8 * StepBytes
+
+// A slice of work takes a core about a millisecond. A request that has done longBytes of work is long.
+const sliceBytes, longBytes = 256 << 10, 16 << 20
 
 // Limits are the size of a budget. A core does about 300 MiB of work in a second.
 type Limits struct {
@@ -62,8 +65,8 @@ var (
 	Operator = Limits{WorkBytes: math.MaxInt64, MemoryBytes: math.MaxInt64, WrittenBytes: math.MaxInt64, isUrgent: true}
 	// Upkeep is for background work that can be put off. It paces itself.
 	Upkeep = Limits{WorkBytes: math.MaxInt64, MemoryBytes: math.MaxInt64, WrittenBytes: math.MaxInt64, canWait: true}
-	// Light is for work that another node will do if this one finds it long. It never waits for a core.
-	Light = Limits{WorkBytes: firstSliceBytes, MemoryBytes: freeBytes, WrittenBytes: firstSliceBytes}
+	// Light is for work that another node will do if this one finds it long. It never waits for memory.
+	Light = Limits{WorkBytes: longBytes, MemoryBytes: freeBytes, WrittenBytes: longBytes}
 )
 
 // ErrSpent is wrapped by the error for a request that has spent a part of its budget.
@@ -75,7 +78,7 @@ type Request struct {
 	// IsSubject says that the issuer of a signed token vouches for the Caller's User.
 	IsSubject bool
 	Limits
-	// BeforeWait, if not nil, is called before each wait for a core or for memory, and ends the work if it fails.
+	// BeforeWait, if not nil, is called before each wait for memory, and each slice of long work, and ends the work if it fails.
 	// There a request gives up the permits that short requests need, and checks that its credential is still valid.
 	BeforeWait func(context.Context) error
 }
@@ -88,9 +91,8 @@ type Budget struct {
 	sliceEnd atomic.Int64
 	ended    atomic.Bool
 
-	// working guards the lease of a core.
+	// working lets one of the request's goroutines at a time wait for a slice.
 	working             sync.Mutex
-	leaveCore           func()
 	held, kept, counted account
 	// passing lets the request's goroutines do one large While at a time.
 	passing sync.Mutex
@@ -107,10 +109,7 @@ func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 		return ctx, b
 	}
 	b.held.classes, b.kept.classes = node.heldClasses, node.keptClasses
-	b.sliceEnd.Store(firstSliceBytes)
-	if req.Caller.Credential != "" {
-		node.note(req.Caller.Credential)
-	}
+	b.sliceEnd.Store(sliceBytes)
 	return ctx, b
 }
 
@@ -130,9 +129,6 @@ func Prepay(ctx context.Context, bytes int64) (context.Context, error) {
 // End gives back all that the request has of the node. Work that outlives it is not charged.
 func (b *Budget) End() {
 	b.ended.Store(true)
-	b.working.Lock()
-	b.endSlice()
-	b.working.Unlock()
 	b.give(&b.held, math.MaxInt64)
 	b.give(&b.kept, math.MaxInt64)
 	b.give(&b.counted, math.MaxInt64)
@@ -177,6 +173,34 @@ func Work[N int | int64](ctx context.Context, bytes N) error {
 		return b.nextSlice(ctx, worked)
 	}
 	return nil
+}
+
+// nextSlice returns when the request may bring its work up to the given amount.
+func (b *Budget) nextSlice(ctx context.Context, worked int64) error {
+	b.working.Lock()
+	defer b.working.Unlock()
+	if worked <= b.sliceEnd.Load() {
+		return nil // Another goroutine of the request has waited for it.
+	}
+	isLong := worked > longBytes
+	if isLong {
+		if err := b.beforeWait(ctx); err != nil {
+			return err
+		}
+		slices.Inc()
+	}
+	if err := admit.Cores.Slice(ctx, b.Caller, isLong); err != nil {
+		return err
+	}
+	b.sliceEnd.Store(b.worked.Load() + sliceBytes)
+	return nil
+}
+
+func (b *Budget) beforeWait(ctx context.Context) error {
+	if b.BeforeWait == nil {
+		return nil
+	}
+	return b.BeforeWait(ctx)
 }
 
 // Worked returns how much Work has been charged so far.

@@ -18,12 +18,11 @@ func start(ctx context.Context, credential string, limits Limits) (context.Conte
 	return Start(ctx, Request{Caller: admit.Caller{Credential: credential}, Limits: limits})
 }
 
-// onNode runs a test on synctest's clock, with a node of eight cores to itself.
+// onNode runs a test on synctest's clock, with a node to itself.
 func onNode(t *testing.T, test func(t *testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
-		node = newResources(8)
+		node = newResources()
 		test(t)
-		time.Sleep(time.Second) // The last leases lapse.
 	})
 }
 
@@ -53,7 +52,7 @@ func TestLongWorkEndsWithItsClientOrItsCredential(t *testing.T) {
 		ctx, hangUp := context.WithCancel(t.Context())
 		ctx, b := Start(ctx, Request{Limits: Admin, BeforeWait: func(context.Context) error { return revoked }})
 		defer b.End()
-		short, long := Work(ctx, firstSliceBytes), Work(ctx, 1)
+		short, long := Work(ctx, longBytes), Work(ctx, sliceBytes+1)
 		hangUp()
 		if gone := Work(ctx, 1); short != nil || !errors.Is(long, revoked) || !errors.Is(gone, context.Canceled) {
 			t.Errorf("got %v, %v and %v", short, long, gone)
@@ -61,60 +60,19 @@ func TestLongWorkEndsWithItsClientOrItsCredential(t *testing.T) {
 	})
 }
 
-// grind does slices of 10 ms until ctx ends, and notes the most that ran at once.
-func grind(ctx context.Context, credential string, running, most *atomic.Int64) {
-	ctx, b := start(ctx, credential, Admin)
+func TestLongWorkWaitsAtTheGate(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var gate sync.WaitGroup
+	defer gate.Wait()
+	defer stop()
+	gate.Go(func() { admit.Cores.RunRounds(ctx, func() error { stop(); return ctx.Err() }) })
+	metered, b := start(ctx, "a", Admin)
 	defer b.End()
-	for Work(ctx, firstSliceBytes+1) == nil {
-		most.Store(max(most.Load(), running.Add(1)))
-		time.Sleep(10 * time.Millisecond)
-		running.Add(-1)
+	for Work(metered, sliceBytes) == nil {
 	}
-}
-
-func TestOneCredentialGetsMostCoresAloneAndFewInCompany(t *testing.T) {
-	onNode(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(t.Context())
-		var running, most atomic.Int64
-		var all sync.WaitGroup
-		defer all.Wait()
-		defer stop()
-		for range 100 {
-			all.Go(func() { grind(ctx, "hog", &running, &most) })
-		}
-		mostAfter := func(d time.Duration) int64 {
-			time.Sleep(d)
-			most.Store(0)
-			time.Sleep(500 * time.Millisecond)
-			return most.Load()
-		}
-		if alone := mostAfter(2 * sharedFor); alone != 6 {
-			t.Errorf("alone, it had %d cores of 8", alone)
-		}
-		other, b := start(ctx, "other", Push)
-		defer b.End()
-		if shared := mostAfter(time.Second); shared != 2 {
-			t.Errorf("in company, it had %d cores of 8", shared)
-		}
-		began := time.Now()
-		if err := Work(other, 2*firstSliceBytes); err != nil || time.Since(began) > 0 {
-			t.Errorf("another's long work got %v after %v", err, time.Since(began))
-		}
-	})
-}
-
-func TestAStalledRequestGivesUpItsCore(t *testing.T) {
-	onNode(t, func(t *testing.T) {
-		began := time.Now()
-		for i := range 7 { // one more than there are permits
-			ctx, b := start(t.Context(), fmt.Sprint(i), Fetch)
-			defer b.End()
-			Work(ctx, 2*firstSliceBytes)
-		}
-		if waited := time.Since(began); waited != coreLease {
-			t.Errorf("the last waited %v", waited)
-		}
-	})
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		t.Error("it never waited for a round")
+	}
 }
 
 func TestMemoryIsBoundedAndOneCredentialCannotTakeItAll(t *testing.T) {

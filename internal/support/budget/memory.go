@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/support/admit"
@@ -40,7 +41,29 @@ const (
 
 	// A buffer may wait for a slow client, so only maxBuffersInReserve urgent requests have theirs from the reserve.
 	maxBuffersInReserve = 2
+
+	maxWaiting = 4096
 )
+
+// node is the permits that the requests of this process share.
+var node = newResources()
+
+type resources struct {
+	heldClasses, keptClasses []memoryClass
+	// outOfTurn has as its keys the callers of the requests that keep memory with no permit for it.
+	outOfTurn sync.Map
+	// buffersInReserve is how many requests Count memory of the reserve.
+	buffersInReserve atomic.Int32
+}
+
+func newResources() *resources {
+	return &resources{
+		heldClasses: []memoryClass{newMemoryClass("large_memory", freeBytes, largePermits), newMemoryClass("huge_memory", largeBytes, hugePermits)},
+		keptClasses: []memoryClass{
+			newKeptClass("large_kept_memory", freeKeptBytes, largeKeptPermits), newKeptClass("huge_kept_memory", largeKeptBytes, hugeKeptPermits),
+		},
+	}
+}
 
 // Memory counts all that the requests of this process have, however they came by it. Permits decide whose turn it is, but each
 // stands for a range of sizes, and small requests need none. So it is this that keeps the sum within the node's memory.

@@ -12,6 +12,6 @@ var (
 	}, []string{"part"})
 	slices = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_budget_slices_total",
-		Help: "Slices of work that long requests were given, each of about 15 ms.",
+		Help: "Slices of work that long requests were given, each of about a millisecond.",
 	})
 )

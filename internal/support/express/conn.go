@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -35,6 +36,9 @@ func (c *conn) serve(ctx context.Context, s *Server) error {
 	r := (&http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, RemoteAddr: c.RemoteAddr().String()}).WithContext(ctx)
 	if secure, ok := c.Conn.(*tls.Conn); ok {
 		err := secure.HandshakeContext(ctx)
+		if _, notTLS := errors.AsType[tls.RecordHeaderError](err); err != nil && !notTLS {
+			return err
+		}
 		if r.TLS = new(secure.ConnectionState()); err != nil || r.TLS.NegotiatedProtocol == "h2" {
 			return errNotPlain
 		}

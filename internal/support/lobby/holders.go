@@ -12,6 +12,9 @@ type name struct {
 	credential string
 }
 
+// Network names the addresses that count as one stranger with the seat's.
+func (s *Seat) Network() string { return networkOf(s.Conn).String() }
+
 // networkOf returns a caller's address. In IPv6 that is its /64, since one machine can use all of that.
 func networkOf(conn net.Conn) netip.Prefix {
 	remote, _ := conn.RemoteAddr().(*net.TCPAddr)

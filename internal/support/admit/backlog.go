@@ -1,0 +1,74 @@
+package admit
+
+import "time"
+
+// A burst and an overload both make a long queue, but a burst's soon stops growing. So the trend decides, and not the length:
+//
+//	short           first come, first served
+//	long            the newest and the oldest by turns, so that a newcomer need not wait for a herd, and the herd is served whole
+//	growing         the newest first, since the oldest may never be served
+//	still growing   the queue stands, and New work that has waited for standingWait is refused
+const (
+	longQueue = 32
+	// A queue grows in a trendSpan if more join it than are served, by over one in growthShare. That leaves out the noise of
+	// clients who each wait for their last answer. It stands once it has grown in standingSpans in a row.
+	trendSpan                  = time.Second
+	growthShare, standingSpans = 16, 3
+	// A queue of fewer than minStanding costs little, however slowly it moves.
+	minStanding = 256
+
+	standingWait, reviewInterval = 150 * time.Millisecond, 50 * time.Millisecond
+)
+
+// backlog is the waiters of one queue, and their trend.
+type backlog struct {
+	fairQueue
+	trend
+	tookNewest bool
+}
+
+type trend struct {
+	// So many have joined and been served in the span that began then, and it has grown in so many before that.
+	began          time.Time
+	joined, served int
+	grownSpans     int
+	// shedAt is when the queue began to stand, or has last refused someone for that.
+	shedAt time.Time
+}
+
+func (t *trend) grows() bool { return t.joined-t.served > t.served/growthShare+longQueue }
+
+// lasts reports whether the queue stands, or soon may.
+func (t *trend) lasts() bool { return t.grownSpans >= standingSpans-1 || t.stands() }
+
+func (t *trend) stands() bool { return time.Since(t.shedAt) < trendSpan }
+
+func (b *backlog) join(who Caller, stage Stage) *waiter {
+	b.joined++
+	return b.push(who, stage)
+}
+
+// next removes the waiter who is to be served next. There must be one.
+func (b *backlog) next() *waiter {
+	b.served++
+	b.tookNewest = b.len > longQueue && (b.grows() || b.grownSpans > 0 || !b.tookNewest)
+	return b.pop(b.tookNewest)
+}
+
+// review follows the trend, and refuses whom it must.
+func (b *backlog) review(refuse func(*waiter)) {
+	if now := time.Now(); now.Sub(b.began) >= trendSpan {
+		next := trend{began: now, shedAt: b.shedAt}
+		if b.grows() {
+			next.grownSpans = b.grownSpans + 1
+		}
+		if next.grownSpans >= standingSpans && b.len >= minStanding {
+			next.shedAt = now
+		}
+		b.trend = next
+	}
+	for w := b.oldestNew(); w != nil && b.stands() && time.Since(w.joined) >= standingWait; w = b.oldestNew() {
+		b.shedAt = time.Now()
+		refuse(w)
+	}
+}

@@ -1,0 +1,109 @@
+package admit
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A gateway with idle cores would still swamp a leader whose cores are full, and everyone's requests would wait there. So a
+// credential that asks for much at once has a congestion window, as in TCP Vegas. It opens while its requests are about as quick
+// as they were when it was small, and closes when they are not. A herd then waits at the gate, where others can pass it.
+//
+// That costs some throughput, so it is only for a burst beside other credentials. In an overload every refusal slows the
+// requests that were admitted, and a window that closed for that would starve them.
+const (
+	// A credential with fewer than modestPerCore requests is not held back. Any other may have at least leastPerCore under way.
+	modestPerCore, leastPerCore = 24, 4
+	// Its requests may take tolerance times as long as when its window is small.
+	tolerance = 1.5
+	// A credential that has had the node to itself for aloneAfter delays no one.
+	aloneAfter = 2 * time.Second
+	// A window opens by a place for each openEvery requests that are quick, and closes by one for each that is not.
+	openEvery = 4
+	// The means are over about so many requests.
+	recentSamples, quietSamples = 32, 256
+	// A place is leased, so a request that waits for its client or for a dead shard soon makes way.
+	lease = 100 * time.Millisecond
+)
+
+// enterWindow waits for a place in a credential's window. Unless it fails, the caller calls leave, once or more.
+func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave func(), _ error) {
+	vacate, err := g.windows.Enter(ctx, who.Credential, who, stage)
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	end := sync.OnceFunc(func() {
+		g.adjustWindow(who.Credential, time.Since(began))
+		vacate()
+	})
+	lapse := time.AfterFunc(lease, end)
+	return func() {
+		lapse.Stop()
+		end()
+	}, nil
+}
+
+// adjustWindow learns from a request that is about to leave its place.
+func (g *Gate) adjustWindow(credential string, took time.Duration) {
+	crowded, overloaded := waiters(g.requests) > maxTurns*g.cores, false
+	g.handshakes.with(struct{}{}, func(at *queue) { overloaded = at.waiting.lasts() })
+	g.windows.with(credential, func(at *queue) {
+		if g.latest != credential {
+			g.latest, g.sharedAt = credential, time.Now()
+		}
+		w, waiting := &at.window, at.waiting.len
+		isModest := at.running+waiting <= w.modest
+		isQuick := w.measure(took, isModest)
+		switch {
+		case isModest:
+			w.opened = (w.modest - w.least) * openEvery
+		case crowded: // More places would only lengthen the queue for turns.
+			w.open(-openEvery)
+		case overloaded || at.waiting.lasts() || time.Since(g.sharedAt) > aloneAfter:
+			w.open(min(waiting, openEvery))
+		case isQuick:
+			w.open(min(waiting, 1))
+		default:
+			w.open(-openEvery)
+		}
+	})
+}
+
+// window is how many requests one credential may have under way.
+type window struct {
+	least, modest int
+	// opened is how far it is beyond the least, in parts of a place.
+	opened int
+	// recentHold is the mean time that a request takes, and quietHold that while the window is small.
+	recentHold, quietHold mean
+}
+
+type mean struct {
+	value   time.Duration
+	samples int
+}
+
+func (m *mean) add(sample time.Duration, over int) {
+	m.samples = min(m.samples+1, quietSamples)
+	m.value += (sample - m.value) / time.Duration(min(m.samples, over))
+}
+
+func (w *window) hasRoom(running, waiting int) bool {
+	return running+waiting < w.modest || running < w.least+w.opened/openEvery
+}
+
+func (w *window) open(parts int) { w.opened = max(w.opened+parts, 0) }
+
+// measure takes the time of a request, and reports whether they have lately been quick.
+func (w *window) measure(took time.Duration, isModest bool) (isQuick bool) {
+	if took >= lease { // It waits for something that a smaller window would not cure.
+		took = w.quietHold.value
+	}
+	w.recentHold.add(took, recentSamples)
+	if isModest || w.opened == 0 || w.recentHold.value < w.quietHold.value {
+		w.quietHold.add(took, quietSamples)
+	}
+	return float64(w.recentHold.value) <= tolerance*float64(w.quietHold.value)
+}
