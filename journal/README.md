@@ -52,6 +52,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [queue-rounds](queue-rounds.md): What a round of a checked queue may conclude.
 - [squashes-stand-for-their-parts](squashes-stand-for-their-parts.md): How a change is known to have landed beneath a squash.
 - [revised-changes](revised-changes.md): How a new version replaces a change that waits.
+- [approvals](approvals.md): Who an approver is, and whose word counts.
 - [held-changes](held-changes.md): Waiting changes that release 0.3 left in doubt.
 - [retired-landing-key](retired-landing-key.md): Retiring a key that was stored in the clear.
 

@@ -49,13 +49,14 @@ func policySetCommand() *cobra.Command {
 	tests := flags.StringArray("require-check", nil,
 		"move only to commits that have passed a check, which administrators and these credentials may report: `NAME[=WHO,...]`")
 	approvals := flags.StringArray("require-approval", nil, "the same, for a check that is asked of each pushed commit: `NAME[=WHO,...]`")
+	selfApproval := flags.Bool("self-approval", false, "let a change's pusher give the rule's approvals")
 	dropped := flags.StringArray("drop-check", nil, "no longer require the check or approval of this `name`")
 	var timeout api.Duration
 	flags.Var(&timeout, "check-timeout", "drop a change whose checks take longer than this (0: one hour)")
 	cmd.MarkFlagsMutuallyExclusive("allow-force", "no-force")
 	cmd.MarkFlagsMutuallyExclusive("allow-delete", "no-delete")
 	cmd.MarkFlagsOneRequired("allow-force", "no-force", "allow-delete", "no-delete", "queue-only", "pushers", "ttl",
-		"require-check", "require-approval", "drop-check", "check-timeout")
+		"require-check", "require-approval", "self-approval", "drop-check", "check-timeout")
 	return editingPolicy(cmd, func(policy *api.Policy, args []string) error {
 		rule := policy.RuleFor(auth.RefPattern(args[1]))
 		setIfGiven(cmd, "allow-force", &rule.NoForce, !*allowForce)
@@ -82,6 +83,13 @@ func policySetCommand() *cobra.Command {
 		}
 		for _, typed := range *approvals {
 			rule.Require(parseCheck(typed, true))
+		}
+		if flags.Changed("self-approval") && len(rule.Approvals()) == 0 {
+			return errors.New("that rule requires no approval; add --require-approval")
+		}
+		for _, approval := range rule.Approvals() {
+			setIfGiven(cmd, "self-approval", &approval.SelfApproval, selfApproval)
+			rule.Require(approval)
 		}
 		return nil
 	})
@@ -246,6 +254,9 @@ func showChecks(w io.Writer, rules []api.Rule) {
 			of := fmt.Sprintf("what lands, within %v", cmp.Or(rule.CheckTimeout, api.Duration(cluster.DefaultCheckTimeout)))
 			if check.Approval {
 				of = "each pushed commit"
+			}
+			if check.ExcludesPusher() {
+				of += ", by another"
 			}
 			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\n", heading, rule.Refs, check.Name, of, cmp.Or(joinPatterns(check.Reporters), "administrators only"))
 			heading = ""

@@ -21,9 +21,9 @@ import (
 const maxOutage = time.Minute
 
 func queueCommand() *cobra.Command {
-	cmd := group("queue", "List, wait for and withdraw the changes that wait for a branch's checks",
+	cmd := group("queue", "List, wait for, approve and withdraw the changes that wait for a branch's checks",
 		queueListCommand(), changeCommand("show", "Show a change and its checks", http.MethodGet), queueWaitCommand(),
-		changeCommand("withdraw", "Take a change out of the queue", http.MethodDelete))
+		queueApproveCommand(), changeCommand("withdraw", "Take a change out of the queue", http.MethodDelete))
 	cmd.PersistentFlags().String("branch", "", "the queue of this `branch` (default: trunk)")
 	return cmd
 }
@@ -72,6 +72,16 @@ func changeCommand(verb, short, method string) *cobra.Command {
 	cmd := &cobra.Command{Use: verb + " REPO COMMIT", Short: short, Args: cobra.ExactArgs(2)}
 	return printing(cmd, func(args []string) (api.Change, error) {
 		return call[api.Change](cmd, method, queuePath(cmd, args), nil)
+	}, showChange)
+}
+
+func queueApproveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "approve REPO COMMIT", Short: "Approve every commit of a change", Args: cobra.ExactArgs(2)}
+	var approval api.NewApproval
+	cmd.Flags().StringVar(&approval.Name, "name", "", "give only this `approval` (default: each that you may)")
+	cmd.Flags().StringVar(&approval.Description, "description", "", "a few `words` for the change's author")
+	return printing(cmd, func(args []string) (api.Change, error) {
+		return call[api.Change](cmd, http.MethodPost, strings.Replace(queuePath(cmd, args), "?", "/approvals?", 1), approval)
 	}, showChange)
 }
 
@@ -129,6 +139,10 @@ func showChange(w io.Writer, c api.Change) {
 		}
 	}
 	for _, check := range c.Checks {
-		fmt.Fprintf(w, "Check %s:\t%s on %v %s\n", check.Name, check.State, check.Commit, check.URL)
+		fmt.Fprintf(w, "Check %s:\t%s on %v %s", check.Name, check.State, check.Commit, check.URL)
+		if check.By != "" {
+			fmt.Fprintf(w, " by %q", check.By)
+		}
+		fmt.Fprintln(w)
 	}
 }

@@ -19,9 +19,12 @@ type Check struct {
 	// Name is the status's context. As on GitHub, case does not matter.
 	Name string `json:"name"`
 	// Reporters match the names of the credentials that may report it, besides the administrators'.
+	// NAME:CLAIM=VALUE matches only those holders of a trust's tokens who have such a claim.
 	Reporters []Pattern `json:"reporters,omitempty"`
 	// An Approval is asked of each commit that was pushed, and not of the commit that lands.
 	Approval bool `json:"approval,omitempty"`
+	// SelfApproval says whether a change's pusher may approve it. It is nil in a rule from before release 0.5, when they could.
+	SelfApproval *bool `json:"self_approval,omitempty"`
 }
 
 // CheckKey is the same for all spellings of a check's name.
@@ -30,10 +33,13 @@ func CheckKey(name string) string { return strings.ToLower(name) }
 // Is reports whether the check has a name.
 func (c Check) Is(name string) bool { return CheckKey(c.Name) == CheckKey(name) }
 
-// Trusts reports whether a credential's name is among the reporters.
-func (c Check) Trusts(credential string) bool {
-	return slices.ContainsFunc(c.Reporters, func(p Pattern) bool { return p.Match(credential) })
+// Trusts reports whether a credential's name is among the reporters, or else one of those that its holder has matched by a claim.
+func (c Check) Trusts(credential string, byClaim []Pattern) bool {
+	return slices.ContainsFunc(c.Reporters, func(p Pattern) bool { return p.Match(credential) || slices.Contains(byClaim, p) })
 }
+
+// ExcludesPusher reports whether a change needs someone else's approval.
+func (c Check) ExcludesPusher() bool { return c.Approval && c.SelfApproval != nil && !*c.SelfApproval }
 
 // Requires reports whether the rule has a check of that name and kind.
 func (r Rule) Requires(check Check) bool {

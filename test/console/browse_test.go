@@ -56,6 +56,7 @@ func TestADeveloperReadsARepository(t *testing.T) {
 		}
 		return strings.TrimSpace(out)
 	}
+	approve := until(`[...document.querySelectorAll("button.approve")].some((button) => (button.click(), true))`)
 	const program, branch = "package main\n\nfunc main() {\n\tprintln(\"héllo\")\n}\n", "team/a+b#1"
 	for name, text := range map[string]string{
 		"README.md": "hello\n", "src/main.go": program, "src/logo.png": "\x00", "src/100% #?.txt": "odd", "src/caf\xe9": "latin",
@@ -98,6 +99,12 @@ func TestADeveloperReadsARepository(t *testing.T) {
 				return err
 			}),
 			follow("Queue"), has(".pending", "tests pending"), has(".pending", "review pending"), shows("view", markup),
+		}},
+		{"a button approves it, for whoever may", []action{
+			until(`(window.told = "", window.confirm = window.alert = (text) => (told += text), true)`),
+			approve, until(`told.includes("may not give the approval")`),
+			until(`Boolean(sessionStorage.token = ` + strconv.Quote(c.Token) + `)`), approve,
+			has(".good", "review success by"),
 		}},
 		{"and then its outcome", []action{
 			chromedp.Func(func(context.Context, *chromedp.Target) error {

@@ -147,3 +147,10 @@ func escapePart(value string) string {
 		return escaped.String() + unfit[len(marks):]
 	})
 }
+
+// MatchesByClaim reports whether a pattern is NAME:CLAIM=VALUE, and the caller has a token with such a claim, for a trust of that name.
+func (who Identity) MatchesByClaim(pattern cluster.Pattern) bool {
+	trust, required, _ := strings.Cut(string(pattern), ":")
+	claim, value, isByClaim := strings.Cut(required, "=")
+	return isByClaim && cluster.Pattern(trust).Match(who.Name) && slices.ContainsFunc(who.claims.values(claim), cluster.Pattern(value).Match)
+}

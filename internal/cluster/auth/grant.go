@@ -161,6 +161,8 @@ type Identity struct {
 	Created, Expires time.Time
 
 	signer Signer
+	// claims are those of an issuer's token. One that is minted from it has none.
+	claims claims
 	// opensAll says that the proof is good for every repository of its record. A minted token, a pass or a link is not.
 	opensAll bool
 	// sharedUsers are the record's.

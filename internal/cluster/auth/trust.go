@@ -157,6 +157,7 @@ func (c *Checker) verifyBy(ctx context.Context, record *Credential, signed *jose
 		return who, err
 	}
 	who.Subject, who.Expires = body.subject(), who.noLaterThanExpiry(expires)
+	who.claims = body
 	if record.FillsRefs {
 		who.Refs, err = body.fill(record.Refs)
 	}

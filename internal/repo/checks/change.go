@@ -199,16 +199,16 @@ func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Chang
 			continue
 		}
 		if c.Candidate != nil {
-			questions[2*i] = Question{[]object.ID{c.Candidate.Commit}, tests}
+			questions[2*i] = Question{[]object.ID{c.Candidate.Commit}, tests, c}
 		}
-		questions[2*i+1] = Question{[]object.ID{c.Commit}, approvals}
+		questions[2*i+1] = Question{[]object.ID{c.Commit}, approvals, c}
 	}
 	answers := Ask(ctx, q.DB, q.Repo, questions...)
 	reports, questions := make([]Reports, len(changes)), make([]Question, len(changes))
 	for i, c := range changes {
 		reports[i] = Reports{answers[2*i], answers[2*i+1]}
 		if len(c.Commits) > 1 && reports[i].Approvals.Verdict().State == Success {
-			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals}
+			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals, c}
 		}
 	}
 	for i, more := range Ask(ctx, q.DB, q.Repo, questions...) {

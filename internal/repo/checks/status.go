@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -49,11 +50,35 @@ type Status struct {
 	// Reporter is the name of the credential that sent it, and Admin says that this was an administrator's.
 	Reporter string `json:"reporter"`
 	Admin    bool   `json:"admin,omitempty"`
+	// Subject is who an issuer said that its holder was. ByClaim are the reporters, of those that rules named, whose claim they had.
+	Subject string            `json:"subject,omitempty"`
+	ByClaim []cluster.Pattern `json:"by_claim,omitempty"`
 
 	// The rest is for a Pending status in an Answer. reopened is when the check began again, if it had ended before.
 	// unread is why its record could not be read.
 	reopened time.Time
 	unread   error
+}
+
+// From returns a status as that of a caller.
+func (s Status) From(repo *cluster.Repo, who auth.Identity) Status {
+	s.Reporter, s.Admin, s.Subject, s.ByClaim = who.Name, who.Access == auth.Admin, who.Subject, nil
+	for _, check := range required(repo, s.Name) {
+		for _, p := range check.Reporters {
+			if who.MatchesByClaim(p) && !slices.Contains(s.ByClaim, p) {
+				s.ByClaim = append(s.ByClaim, p)
+			}
+		}
+	}
+	return s
+}
+
+// By names who reported a status: a credential, and after a colon any subject.
+func (s Status) By() string { return strings.TrimSuffix(s.Reporter+":"+s.Subject, ":") }
+
+// CountsFor reports whether a check trusts the status's reporter.
+func (s Status) CountsFor(check cluster.Check) bool {
+	return s.Admin || check.Trusts(s.Reporter, s.ByClaim)
 }
 
 // StoredBytes is about what a status adds to its shard. That is up to six times its text, which is stored as JSON.
@@ -89,7 +114,7 @@ func MayReport(repo *cluster.Repo, who auth.Identity, name string) error {
 	switch checks := required(repo, name); {
 	case who.Minted != "":
 		return fmt.Errorf("a minted token may report no check, not even %q", name)
-	case who.Access == auth.Admin, slices.ContainsFunc(checks, func(c cluster.Check) bool { return c.Trusts(who.Name) }):
+	case who.Access == auth.Admin, slices.ContainsFunc(checks, Status{Name: name}.From(repo, who).CountsFor):
 	case len(checks) > 0:
 		return fmt.Errorf("your credential is named %q, and may not report %q; `coppice policy show %s` says who may", who.Name, name, repo.Name)
 	case !who.Allows(repo.ID, auth.Write):
@@ -118,7 +143,7 @@ func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, per
 			}
 		}
 		retracts = s.State != Success && mayHavePassed(earlier)
-		all := append([]Status{s}, earlier[:min(len(earlier), statusesKept-1)]...)
+		all := trim(append([]Status{s}, earlier...))
 		_, err = db.SwapNotes(ctx, permit, put(records[0].Key, records[0].Version, all))
 		return err
 	})
@@ -131,9 +156,20 @@ func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, per
 	return s, nil
 }
 
+// trim keeps the latest statuses, and as many again of the vetoes, so that no number of passes erases one.
+func trim(all []Status) []Status {
+	kept := slices.Clone(all[:min(len(all), statusesKept)])
+	for _, i := range vetoes(all) {
+		if i >= statusesKept && len(kept) < 2*statusesKept {
+			kept = append(kept, all[i])
+		}
+	}
+	return kept
+}
+
 // mayHavePassed looks past the latest of a commit's statuses, whose report may have failed before it reached the queues.
 func mayHavePassed(kept []Status) bool {
-	return len(kept) == statusesKept || slices.ContainsFunc(kept, func(s Status) bool { return s.State == Success })
+	return len(kept) >= statusesKept || slices.ContainsFunc(kept, func(s Status) bool { return s.State == Success })
 }
 
 // Statuses returns a commit's statuses of each name, the latest first.
@@ -145,10 +181,13 @@ func Statuses(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit obj
 type Question struct {
 	Commits []object.ID
 	Checks  []cluster.Check
+	// Of is the change for which it is asked. It may be nil if no check is an approval.
+	Of *Change
 }
 
 // An Answer has the status that counts for each commit and check of a Question. That is the latest from a reporter whom
 // the check trusts now, so nothing counts that was planted before the rule was made. If there is none, it is Pending.
+// An approval is also subject to approval.go.
 type Answer []Status
 
 // Verdict returns the first status that has failed, or else the first that is pending, or else a success.
@@ -194,7 +233,10 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 		if counts.unread == nil {
 			statuses, counts.unread = decodeStatuses(records[i])
 		}
-		statuses = slices.DeleteFunc(statuses, func(s Status) bool { return !s.Admin && !a.check.Trusts(s.Reporter) })
+		statuses = slices.DeleteFunc(statuses, func(s Status) bool { return !s.CountsFor(a.check) })
+		if a.check.Approval {
+			statuses = questions[a.question].Of.weigh(a.check, statuses)
+		}
 		if len(statuses) > 0 && counts.unread == nil {
 			counts = statuses[0]
 		}
@@ -206,9 +248,9 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 	return answers
 }
 
-// VerdictOn is the Verdict of some checks of one commit.
+// VerdictOn is the Verdict of some tests of one commit.
 func VerdictOn(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit object.ID, checks []cluster.Check) (Status, error) {
-	answer := Ask(ctx, db, repo, Question{[]object.ID{commit}, checks})[0]
+	answer := Ask(ctx, db, repo, Question{Commits: []object.ID{commit}, Checks: checks})[0]
 	if err := answer.Err(); err != nil {
 		return Status{}, err
 	}

@@ -87,6 +87,7 @@ func TestOnlyTheseRoutesNeedNoAdministrator(t *testing.T) {
 			"GET " + repo + "/log/refs/{ref...}", "GET " + repo + "/line/refs/{ref...}", "GET " + repo + "/explain/refs/{ref...}",
 			"GET " + repo + "/agreements/{server}/refs", "GET " + repo + "/rules",
 			"GET " + repo + "/queue", "GET " + repo + "/queue/{commit}", "POST " + gitHubRepo + "/statuses/{ref}",
+			"POST " + repo + "/queue/{commit}/approvals",
 		},
 		auth.Write: {
 			"PUT " + repo + "/refs/{ref...}", "DELETE " + repo + "/refs/{ref...}", "POST " + repo + "/restore", commitRoute,

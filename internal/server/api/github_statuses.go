@@ -11,7 +11,6 @@ import (
 	"time"
 	"unicode"
 
-	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
@@ -91,7 +90,7 @@ func (r request) statusesOf(stored ...checks.Status) []Status {
 		at := s.Time.Truncate(time.Second)
 		statuses[i] = Status{
 			ID: s.ID, URL: r.apiURL("/statuses/" + s.Commit.String()), State: s.State, Context: s.Name,
-			Description: orNull(s.Description), TargetURL: orNull(s.URL), Creator: account{s.Reporter, "User"}, CreatedAt: at, UpdatedAt: at,
+			Description: orNull(s.Description), TargetURL: orNull(s.URL), Creator: account{s.By(), "User"}, CreatedAt: at, UpdatedAt: at,
 		}
 	}
 	return statuses
@@ -122,21 +121,25 @@ func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r requ
 	if err := checks.MayReport(r.Repo, r.Who, asked.Context); err != nil {
 		return gateway.Problemf(http.StatusForbidden, "%v", err)
 	}
-	status := checks.Status{
-		Commit: commit.ID, Name: asked.Context, State: asked.State, Description: asked.Description, URL: asked.TargetURL,
-		Reporter: r.Who.Name, Admin: r.Who.Access == auth.Admin,
-	}
-	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, statusBytes+status.StoredBytes()); err != nil {
-		return err
-	}
-	stored, err := checks.Report(ctx, s.ObjectDB.RefDB, r.Repo, status, s.Gateway.Permit(r.Call))
-	if errors.Is(err, checks.ErrTooManyNames) {
-		return unprocessable("%v", err)
-	}
+	stored, err := s.report(ctx, r, commit.ID, asked)
 	if err == nil {
 		send(w, http.StatusCreated, r.statusesOf(stored)[0])
 	}
 	return err
+}
+
+// report stores a status that the caller may report.
+func (s *server) report(ctx context.Context, r request, commit object.ID, asked NewStatus) (checks.Status, error) {
+	status := checks.Status{Commit: commit, Name: asked.Context, State: asked.State, Description: asked.Description, URL: asked.TargetURL}
+	status = status.From(r.Repo, r.Who)
+	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, statusBytes+status.StoredBytes()); err != nil {
+		return status, err
+	}
+	stored, err := checks.Report(ctx, s.ObjectDB.RefDB, r.Repo, status, s.Gateway.Permit(r.Call))
+	if errors.Is(err, checks.ErrTooManyNames) {
+		err = unprocessable("%v", err)
+	}
+	return stored, err
 }
 
 // readStatuses returns those of the commit that a request's path names, as checks.Statuses does.

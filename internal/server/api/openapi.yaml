@@ -385,6 +385,26 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/queue/{commit}/approvals:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/branch" }
+      - { name: commit, in: path, required: true, description: The commit that was pushed, schema: { type: string } }
+    post:
+      operationId: approveChange
+      summary: Approve every commit of a change that waits
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: { type: string, description: The approval; by default each that you may give }
+                description: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/events:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -1145,6 +1165,9 @@ components:
               name: { type: string, description: The context of a commit status }
               reporters: { $ref: "#/components/schemas/Patterns" }
               approval: { type: boolean, description: It is asked of each pushed commit }
+              self_approval:
+                type: boolean
+                description: Its pusher may approve a change. If this is left out, an approval stays as it was, and a new one gets false.
     Change:
       type: object
       required: [commit, branch, subject, pusher, queued, state, checks]
@@ -1176,6 +1199,8 @@ components:
               state: { type: string, enum: [pending, success, failure, error] }
               commit: { type: string }
               url: { type: string }
+              by: { type: string, description: "The reporter's credential, and after a colon any subject" }
+              approval: { type: boolean }
         name: { type: string, description: What was given as -o change=NAME }
         held: { type: string, description: Why a waiting change cannot land until it is pushed again }
         ended: { type: string, format: date-time }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -51,6 +52,7 @@ func (r *Rule) Require(check cluster.Check) {
 	if check.Reporters == nil {
 		check.Reporters = r.Checks[at].Reporters
 	}
+	check.SelfApproval = cmp.Or(check.SelfApproval, r.Checks[at].SelfApproval)
 	r.Checks[at] = check
 }
 
@@ -107,6 +109,31 @@ func (p *Policy) applyTo(repo *cluster.Repo) {
 	for _, rule := range p.Rules {
 		rule.Rule.TTL, rule.Rule.CheckTimeout = time.Duration(rule.TTL), time.Duration(rule.CheckTimeout)
 		repo.Rules = append(repo.Rules, rule.Rule)
+	}
+}
+
+// settleSelfApproval fills in what a new policy leaves unsaid. An approval that its refs required before keeps its meaning,
+// and any other must come from someone other than the pusher.
+func settleSelfApproval(repo, old *cluster.Repo) {
+	for i, rule := range repo.Rules {
+		before := old.RuleFor(string(rule.Refs)).Approvals()
+		if same := slices.IndexFunc(old.Rules, func(r cluster.Rule) bool { return r.Refs == rule.Refs }); same >= 0 {
+			before = old.Rules[same].Approvals()
+		}
+		settled := slices.Clone(rule.Checks)
+		for k, check := range settled {
+			at := slices.IndexFunc(before, func(c cluster.Check) bool { return c.Is(check.Name) })
+			switch {
+			case !check.Approval:
+				settled[k].SelfApproval = nil
+			case check.SelfApproval != nil:
+			case at >= 0:
+				settled[k].SelfApproval = before[at].SelfApproval
+			default:
+				settled[k].SelfApproval = new(false)
+			}
+		}
+		repo.Rules[i].Checks = settled
 	}
 }
 
@@ -199,7 +226,9 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 		if losesChecks := policyOf(repo).hasChecks() && !asked.hasChecks(); losesChecks && r.query(DropChecks) != "true" {
 			return invalid("this would remove every required check; use the newest coppice program, or add ?%s=true if that is meant", DropChecks)
 		}
+		old := *repo
 		asked.applyTo(repo)
+		settleSelfApproval(repo, &old)
 		stored = policyOf(repo)
 		return nil
 	})

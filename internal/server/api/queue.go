@@ -52,6 +52,9 @@ type ChangeCheck struct {
 	State  checks.State `json:"state"`
 	Commit object.ID    `json:"commit"`
 	URL    string       `json:"url,omitempty"`
+	// By is who reported that state, if anyone has.
+	By       string `json:"by,omitempty"`
+	Approval bool   `json:"approval,omitempty"`
 }
 
 // Changes is a page of those that wait, the oldest first, or of those that have ended, the latest first.
@@ -93,8 +96,8 @@ func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ..
 			}
 		case checks.Waiting:
 			d.Ref, d.Held = c.Ref, c.Held
-			for _, status := range slices.Concat(report.Tests, report.Approvals) {
-				d.Checks = append(d.Checks, ChangeCheck{status.Name, status.State, status.Commit, status.URL})
+			for k, status := range slices.Concat(report.Tests, report.Approvals) {
+				d.Checks = append(d.Checks, ChangeCheck{status.Name, status.State, status.Commit, status.URL, status.By(), k >= len(report.Tests)})
 			}
 		}
 		described[i] = d
@@ -206,7 +209,8 @@ func (s *server) readChange(ctx context.Context, r request) (Change, error) {
 // withdrawChange succeeds only if the change can no longer land. So it is safe to repeat.
 func (s *server) withdrawChange(ctx context.Context, r request) (Change, error) {
 	var q *checks.Queue
-	c, err := s.Gateway.Lander.Withdraw(ctx, r.Repo, r.Who.Name, func() (_ *checks.Queue, c *checks.Change, err error) {
+	by := checks.Status{Reporter: r.Who.Name, Subject: r.Who.Subject}.By()
+	c, err := s.Gateway.Lander.Withdraw(ctx, r.Repo, by, func() (_ *checks.Queue, c *checks.Change, err error) {
 		q, c, err = s.findChange(ctx, r)
 		if err = cmp.Or(s.Gateway.Confirm(ctx, r.Call), err); err == nil && !c.MayWithdraw(r.Who) {
 			err = gateway.Problemf(http.StatusForbidden, "only the credential that pushed a change, or an administrator, may withdraw it")

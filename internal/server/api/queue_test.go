@@ -92,3 +92,28 @@ func TestAChangeThatMayHaveLandedInAnOldSquashIsNotCalledDropped(t *testing.T) {
 		t.Errorf("the change is %+v", c)
 	}
 }
+
+func TestAnApprovalFromAnEarlierReleaseKeepsItsMeaningAndANewOneExcludesThePusher(t *testing.T) {
+	review, audit := cluster.Check{Name: "review", Approval: true}, cluster.Check{Name: "audit", Approval: true}
+	strict := review
+	strict.SelfApproval = new(false)
+	old := &cluster.Repo{Rules: []cluster.Rule{
+		{Refs: "refs/heads/main", Checks: []cluster.Check{review, {Name: "audit"}}}, {Refs: "refs/heads/release/*", Checks: []cluster.Check{strict}},
+	}}
+	repo := &cluster.Repo{Rules: []cluster.Rule{
+		{Refs: "refs/heads/main", Checks: []cluster.Check{review, audit}},
+		{Refs: "refs/heads/release/1", Checks: []cluster.Check{review}},
+		{Refs: "refs/heads/release/*", Checks: []cluster.Check{review}},
+		{Refs: "refs/heads/other", Checks: []cluster.Check{review}},
+	}}
+	settleSelfApproval(repo, old)
+	var excludes []bool
+	for _, rule := range repo.Rules {
+		for _, check := range rule.Checks {
+			excludes = append(excludes, check.ExcludesPusher())
+		}
+	}
+	if want := []bool{false, true, true, true, true}; !slices.Equal(excludes, want) {
+		t.Errorf("the approvals exclude the pusher: %v, want %v", excludes, want)
+	}
+}

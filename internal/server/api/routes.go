@@ -75,6 +75,7 @@ func (s *server) routes() []route {
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
 		{"GET /api/v1/repos/{repo}/queue", auth.Read, document(s.listChanges)},
 		{"GET /api/v1/repos/{repo}/queue/{commit}", auth.Read, s.awaitChange},
+		{"POST /api/v1/repos/{repo}/queue/{commit}/approvals", auth.Read, document(s.approveChange)},
 		{"DELETE /api/v1/repos/{repo}/queue/{commit}", auth.Write, document(s.withdrawChange)},
 		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
 		{"POST /api/v1/repos/{repo}/fsck", auth.Admin, s.checkRepo},

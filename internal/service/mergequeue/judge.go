@@ -88,7 +88,7 @@ func (t *tending) dropIfForbidden(e *entry, revoked bool) {
 	case revoked:
 		e.Drop(checks.Refused, "%v", errRevoked)
 	case e.approved.State.Failed():
-		e.Drop(checks.Rejected, "%s", describe(e.approved))
+		e.Drop(checks.Rejected, "%s rejected it: %s", printable(e.approved.By()), describe(e.approved))
 	case t.servedSince(e.Queued) <= checks.Lifetime:
 	case e.Held != "":
 		e.Drop(checks.TimedOut, "it had not landed after %v, and was held: %s", checks.Lifetime, e.Held)

@@ -292,3 +292,18 @@ func TestARestoredChangeThatHasNoRefsEndsAsItsBranchSays(t *testing.T) {
 	s.wantEnd(landed, checks.Landed, "")
 	s.wantEnd(other, checks.Dropped, checks.Refused)
 }
+
+func TestAChangeThatWaitsForAPersonIsNotTestedAgainMeanwhile(t *testing.T) {
+	s := newCheckedSite(t, cluster.Check{Name: "review", Approval: true})
+	waiting := s.propose(files{"b": "b"})
+	candidate := s.change(waiting).Candidate.Ref
+	for i := range 5 {
+		other := s.propose(files{fmt.Sprint("f", i): "x"})
+		s.report(other, "review", checks.Success)
+		s.test()
+		s.pass(other)
+	}
+	if c := s.change(waiting); c.Stage != checks.Waiting || c.Candidate.Ref != candidate {
+		t.Errorf("the change is %s, with the candidate %+v", c.Stage, c.Candidate)
+	}
+}

@@ -5,7 +5,7 @@
 //
 // The parts of an address stay escaped, since a file's name need not be UTF-8.
 
-import { api, call, root } from "./api.js";
+import { api, call, post, root } from "./api.js";
 import { diff, listing, visible } from "./code.js";
 import { bytes, element, table } from "./draw.js";
 
@@ -116,12 +116,24 @@ async function branches(trunk) {
 const TONES = { success: "good", landed: "good", pending: "pending" };
 const verdict = (state, ...parts) => element("div", { class: TONES[state] ?? "bad" }, ...parts);
 
-function outcome({ state, checks, landed_as, reason, message }) {
+// The list is redrawn every few seconds, so the question names the change that was clicked.
+function approveButton({ commit, branch, subject }) {
+  const button = element("button", { class: "approve" }, "Approve");
+  button.onclick = () => {
+    if (!confirm(`Approve ${commit.slice(0, 8)} "${visible(subject)}", and the commits beneath it?`)) return;
+    post(`${ours}/queue/${commit}/approvals?${new URLSearchParams({ branch })}`, {}).then(() => button.remove(), (error) => alert(error.message));
+  };
+  return button;
+}
+
+function outcome(change) {
+  const { state, checks, landed_as, reason, message } = change;
   if (state === "landed") return verdict(state, "landed as ", commitLink(landed_as));
   if (state === "dropped") return verdict(state, visible(`${reason}: ${message}`));
   if (state === "unknown") return verdict("pending", visible(message));
-  return element("div", {}, ...checks.map(({ name, state, url }) =>
-    verdict(state, /^https?:/.test(url) ? link(url, name) : visible(name), ` ${state}`)));
+  return element("div", {}, ...checks.map(({ name, state, url, by }) =>
+    verdict(state, /^https?:/.test(url) ? link(url, name) : visible(name), ` ${state}`, by ? visible(` by ${by}`) : "")),
+  checks.some(({ approval, state }) => approval && state === "pending") ? approveButton(change) : "");
 }
 
 async function queue(trunk) {

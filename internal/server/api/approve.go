@@ -1,0 +1,82 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// reportsAtOnce bounds the statuses that one approval writes side by side.
+const reportsAtOnce = 16
+
+// NewApproval passes every commit of a change that waits.
+type NewApproval struct {
+	// Name is that of an approval which the branch requires. Without one, it is each that the caller may give.
+	Name        string `json:"name,omitempty"`
+	Description string `json:"description,omitempty"`
+}
+
+// approveChange is safe to repeat.
+func (s *server) approveChange(ctx context.Context, r request) (Change, error) {
+	var asked NewApproval
+	if err := r.decode(&asked); err != nil {
+		return Change{}, err
+	}
+	q, c, err := s.findChange(ctx, r)
+	if _, outdated := s.Gateway.Renew(ctx, r.Call); outdated != nil || err != nil {
+		return Change{}, cmp.Or(outdated, err)
+	}
+	if c.Stage != checks.Waiting {
+		return Change{}, conflict("the change waits no longer; `coppice queue show %s %s` says how it ended", r.Repo.Name, c.Commit)
+	}
+	passes, err := asked.passes(r, c)
+	if err != nil {
+		return Change{}, err
+	}
+	var reporting panics.Group
+	reporting.SetLimit(reportsAtOnce)
+	for _, commit := range c.Commits {
+		for _, pass := range passes {
+			reporting.Go(func() error {
+				_, err := s.report(ctx, r, commit, pass)
+				return err
+			})
+		}
+	}
+	if err := reporting.Wait(); err != nil {
+		return Change{}, unfinished("some of the change's commits may have been approved, and not all; try again: %v", err)
+	}
+	described, err := describeChanges(ctx, r, q, c)
+	return described[0], err
+}
+
+// passes returns what to report of each commit.
+func (a NewApproval) passes(r request, c *checks.Change) (passes []NewStatus, refusal error) {
+	approvals := slices.DeleteFunc(r.Repo.RuleFor(c.Branch).Approvals(), func(c cluster.Check) bool { return a.Name != "" && !c.Is(a.Name) })
+	refusal = unprocessable("%s requires no such approval; `coppice policy show %s` lists them", c.Branch, r.Repo.Name)
+	for _, approval := range approvals {
+		pass := NewStatus{State: checks.Success, Context: approval.Name, Description: a.Description}
+		if err := pass.validate(); err != nil {
+			return nil, err
+		}
+		switch status := (checks.Status{Name: approval.Name}).From(r.Repo, r.Who); {
+		case checks.MayReport(r.Repo, r.Who, approval.Name) != nil || !status.CountsFor(approval):
+			refusal = gateway.Problemf(http.StatusForbidden, "your token may not give the approval %q; `coppice policy show %s` says who may",
+				approval.Name, r.Repo.Name)
+		case c.Excludes(approval, status):
+			refusal = gateway.Problemf(http.StatusForbidden, "you pushed this change, so someone else must approve it")
+		default:
+			passes = append(passes, pass)
+		}
+	}
+	if len(passes) > 0 {
+		return passes, nil
+	}
+	return nil, refusal
+}
