@@ -21,7 +21,7 @@ type Repo struct {
 	TrunkUnsettled bool `json:"trunk_unsettled,omitempty"`
 	// StandInRule is the rule that a stand-in already had when it took another's place.
 	StandInRule Rule `json:"stand_in_rule,omitzero"`
-	// SavedStandIns carries the branches that may follow a stand-in from a backup to the end of its restore. Otherwise the index has them.
+	// SavedStandIns carries the branches that may follow a stand-in from a backup of format 4 to the end of its restore.
 	SavedStandIns []string `json:"saved_stand_ins,omitempty"`
 	// FormerTrunks are the refs that were trunk before it.
 	FormerTrunks []string `json:"former_trunks,omitempty"`

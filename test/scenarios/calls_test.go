@@ -25,13 +25,13 @@ type costs map[string]int
 // What an agent's commands may cost on 12 nodes, through a gateway that stores nothing and has no other client to share
 // a call with. Lower a figure when a change saves something, and raise one only on purpose.
 var (
-	pushCalls  = costs{"index.get": 2, "cache": 1, "refs.labelled": 4, "refs.read": 1, "refs.terms": 5, "push.apply": 1, "refs.swap": 1}
-	fetchCalls = costs{"index.get": 2, indexWrites: 3, "refs.read": 3, "refs.terms": 3}
+	pushCalls  = costs{"refs.names": 1, "refs.member_names": 1, "cache": 2, "refs.read": 4, "refs.terms": 4, "push.apply": 1, "refs.swap": 1}
+	fetchCalls = costs{"refs.names": 1, "refs.member_names": 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches. On a busy machine they take about 7,900, 1,250 and 3,900.
 	unitMemory = costs{allocations: 9000, allocatedKB: 1500, gatewayAllocations: 4500}
 )
 
-const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
+const allocations, allocatedKB = "allocations", "KB allocated"
 
 const gatewayAllocations = "allocations by the gateway"
 
@@ -58,7 +58,7 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 	a := &agent{racers: newRacers(t, c), cluster: c, gateway: front.URL, token: c.Token}
 	a.race(object.ID{}, "agents/a", "agents/b", "agents/c", "agents/d") // The repository is now large.
 
-	a.expectCalls("a first push", withHint(pushCalls), a.begin, a.push)
+	a.expectCalls("a first push", withNewBranch(pushCalls), a.begin, a.push)
 	a.expectCalls("a push", pushCalls, func() { a.begin(); a.push() }, a.push)
 	pushTwice := func() { a.begin(); a.push(); a.push() }
 	a.expectCalls("a fetch", fetchCalls, pushTwice, func() { a.fetch("", c.Token) })
@@ -75,10 +75,9 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 	a.expectCalls("a push by a confined token", pushCalls, func() { a.begin(); a.push() }, a.push)
 }
 
-// withHint adds what a push costs more if its branch is new.
-func withHint(calls costs) costs {
+// withNewBranch adds what a push costs more if its branch is new.
+func withNewBranch(calls costs) costs {
 	calls = maps.Clone(calls)
-	calls[indexWrites] += 3
 	calls["refs.swap"] += 2 // the notices
 	return calls
 }
@@ -201,7 +200,6 @@ func (a *agent) costOf(work func()) costs {
 
 var (
 	counters = map[string]string{
-		"coppice_index_awaited_puts_total":      indexWrites,
 		"coppice_go_memstats_mallocs_total":     allocations,
 		"coppice_go_memstats_alloc_bytes_total": allocatedKB,
 	}

@@ -13,8 +13,6 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/service/advertise"
-	"coppice.dev/coppice/internal/store/index"
 )
 
 func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
@@ -163,10 +161,6 @@ func TestARestoreMendsTheOwnersWhoseNamesWereCutAtAColon(t *testing.T) {
 		restored := into.checked("copy")
 		for _, branch := range branches {
 			r := restored.Record(full(string(branch)))
-			hints, err := restored.Store.Index.GetTagged(ctx, index.FromAll, len(branches), advertise.HintOf(r, ann, "").Key)
-			if len(hints) != len(branches) {
-				t.Errorf("%d of ann's branches have hints: %v", len(hints), err)
-			}
 			if !owners.Has(r, ann) {
 				t.Fatalf("%s is owned by %v; the warnings were %q", r.Ref(), r.Owners, into.warnings)
 			}

@@ -116,7 +116,7 @@ func (b *run) formerLines(ctx context.Context, names []string) (map[string]trans
 // saveNotes returns the heads of some queues unsaved. It leaves out any other queue, which was empty after the backup began.
 func (b *run) saveNotes(ctx context.Context, queues map[string]bool) (map[string][]byte, error) {
 	heads := map[string][]byte{}
-	for _, kind := range refstore.NoteKinds {
+	for _, kind := range append(slices.Clone(refstore.NoteKinds), transfer.KindName) {
 		err := b.readNotes(ctx, kind, func(page []transfer.Note) {
 			addPage(ctx, b, partNotes, slices.DeleteFunc(page, func(note transfer.Note) bool {
 				if kind != refstore.KindQueued {

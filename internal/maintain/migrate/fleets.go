@@ -3,7 +3,6 @@ package migrate
 import (
 	"context"
 	"hash/maphash"
-	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -13,8 +12,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/service/advertise"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -53,13 +50,13 @@ type ownerCount struct {
 	tips []uint64
 }
 
-// add counts a ref for one of its owners, and reports whether that one's user name is now known to be a fleet's.
-func (t *ownerTally) add(r *refdb.Record, owner refdb.Owner) bool {
+// add counts a ref for one of its owners.
+func (t *ownerTally) add(r *refdb.Record, owner refdb.Owner) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	name := fleetOf(r.Key.Repo, owner)
 	if t.fleets[name] {
-		return true
+		return
 	}
 	key, tip := maphash.Comparable(t.seed, name), maphash.Comparable(t.seed, r.Tip)
 	count := t.counts[key]
@@ -71,15 +68,12 @@ func (t *ownerTally) add(r *refdb.Record, owner refdb.Owner) bool {
 	if len(count.tips) >= fleetTips && count.refs >= fleetRefs || count.refs >= manyRefs {
 		t.fleets[name] = true
 	}
-	return t.fleets[name]
 }
 
 // declareFleets reads every ref's owners. It declares each user name that passed for a fleet's on the credentials that open
-// its repository, so their other users' listings are exact. It hints the others' refs, of which only the latest had hints.
+// its repository, so their other users' listings are exact.
 func declareFleets(ctx context.Context, s Stores) error {
-	ids := CredentialIDs(s.Catalog.Credentials())
 	tally := &ownerTally{seed: maphash.MakeSeed(), counts: map[uint64]ownerCount{}, fleets: map[fleet]bool{}}
-	hints := index.Batch{Store: s.ObjectDB.Index}
 	var scans panics.Group
 	for shard := range s.Catalog.State().Shards {
 		scans.Go(func() error {
@@ -89,9 +83,7 @@ func declareFleets(ctx context.Context, s Stores) error {
 					return nil //nolint:nilerr // Whoever reads the ref is told.
 				}
 				for _, owner := range owners.Of(r) {
-					if !tally.add(r, owner) {
-						_ = hints.Add(ctx, advertise.HintOf(r, owner, ids[owner.Credential])) // Flush reports a failure.
-					}
+					tally.add(r, owner)
 				}
 				return nil
 			})
@@ -99,9 +91,6 @@ func declareFleets(ctx context.Context, s Stores) error {
 		})
 	}
 	err := scans.Wait()
-	if err := hints.Flush(ctx); err != nil {
-		slog.WarnContext(ctx, "some refs will get their hints only at their owners' next pushes", "error", err)
-	}
 	if err != nil || len(tally.fleets) == 0 {
 		return err
 	}

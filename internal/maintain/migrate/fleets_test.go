@@ -9,9 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -74,10 +72,6 @@ func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *
 				t.Errorf("%s with the token %s is shared: %v (%v)", name, token, who.IsShared(), err)
 			}
 		}
-	}
-	hints := advertise.HintOf(model, refdb.Owner{Person: "ann"}, "").Key
-	if got, err := c.Index.GetTagged(t.Context(), index.FromAll, index.MaxMembers, hints); len(got) != users["ann"].refs {
-		t.Errorf("ann has %d hints, %v", len(got), err)
 	}
 
 	for name, isPast := range map[string]bool{"ann": false, "bot": true} { // as a restore does

@@ -23,6 +23,9 @@ func (s *Service) readNotes(ctx context.Context, after For[Note]) (notes []Note,
 	if _, err := s.served(ctx, after.Repo); err != nil {
 		return nil, err
 	}
+	if after.Body.Kind == KindName {
+		return s.readNames(ctx, after)
+	}
 	page := refstore.Range{Kind: after.Body.Kind, Repo: after.Repo, After: string(after.Body.Name), Limit: recordsPerPage}
 	if page.Kind == refstore.KindAgreement {
 		page.Prefix = refstore.SkippedLFS
@@ -49,6 +52,9 @@ func (s *Service) whileRestoring(repo cluster.RepoID) refdb.Permit {
 }
 
 func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struct{}, _ error) {
+	if len(asked.Body) > 0 && asked.Body[0].Kind == KindName { // A page has one kind.
+		return none, s.writeNames(ctx, asked)
+	}
 	var writing panics.Group
 	writing.SetLimit(heldAtOnce.Items)
 	for _, note := range asked.Body {

@@ -57,9 +57,6 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 		described.Credentials = s.readCredentials(repo.ID)
 	}
 	settings := *repo
-	if s.Lister != nil && repo.HasStandIn() {
-		settings.SavedStandIns = s.Lister.StandIns(ctx, repo)
-	}
 	described.Settings, err = s.settingsOf(settings)
 	return described, err
 }

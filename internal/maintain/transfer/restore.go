@@ -13,8 +13,6 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/service/advertise"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -66,7 +64,7 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 // minFleetRefsInAPage spares a query for each small owner. A fleet that is past the bound has so many in some page.
 const minFleetRefsInAPage = 4
 
-// mendOwners does for the next refs what an upgrade may have done since their backup, and gives them their hints.
+// mendOwners does for the next refs what an upgrade may have done since their backup.
 // It returns the last one's name, or none at the end.
 func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _ error) {
 	if err := s.Catalog.Sync(ctx); err != nil { // Another node may have restored the credentials.
@@ -76,8 +74,7 @@ func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _
 		return "", nil
 	}
 	credentials := s.Catalog.Credentials()
-	names, ids := migrate.NamesWithColons(credentials), migrate.CredentialIDs(credentials)
-	var hints []index.Entry
+	names := migrate.NamesWithColons(credentials)
 	counts := map[refdb.Owner]int{}
 	for r, err := range s.Store.RefDB.Records(ctx, refstore.Range{Repo: asked.Repo, After: asked.After, Limit: min(recordsPerPage, heldAtOnce.Items)}) {
 		if err == nil {
@@ -88,7 +85,6 @@ func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _
 		}
 		mended, _ := owners.Uncut(r, names)
 		for _, owner := range mended {
-			hints = append(hints, advertise.HintOf(r, owner, ids[owner.Credential]))
 			counts[owner]++
 		}
 	}
@@ -96,11 +92,11 @@ func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _
 		if refs < minFleetRefsInAPage {
 			continue
 		}
-		if err := migrate.DeclareIfPast(ctx, s.Catalog, s.Store.RefDB, asked.Repo, owner, advertise.MaxOwnRefs); err != nil {
+		if err := migrate.DeclareIfPast(ctx, s.Catalog, s.Store.RefDB, asked.Repo, owner, owners.MaxOwn); err != nil {
 			return "", err
 		}
 	}
-	return last, s.Store.Index.Put(ctx, hints...)
+	return last, nil
 }
 
 // giveUp ends an unfinished restore that has lost some history of a ref, or of the ref log, so that the next begins afresh.

@@ -37,7 +37,6 @@ type Service struct {
 	Catalog *catalog.Catalog
 	// Lister, if not nil, keeps the branches that may follow one which stands in for trunk.
 	Lister interface {
-		StandIns(context.Context, *cluster.Repo) []string
 		RestoreStandIns(context.Context, *cluster.Repo)
 	}
 }

@@ -162,10 +162,6 @@ func (g *Gateway) updateAllowed(ctx context.Context, p *permits, ch change, resu
 	if err != nil {
 		return err
 	}
-	if err := g.Lister.Hint(ctx, p.call.Caller, ch.updates); err != nil {
-		settle(nil)
-		return err
-	}
 	applied := g.push(ctx, p.call, ch)
 	settle(applied)
 	for k, result := range applied {
@@ -297,7 +293,7 @@ func (g *Gateway) push(ctx context.Context, c *Call, ch change) []push.Result {
 		req.Options = cmp.Or(req.Options, push.MirrorMark)
 	}
 	if !ch.exact {
-		req.Sight = g.Lister.SightOf(&c.Caller)
+		req.Visibility = g.Lister.VisibilityOf(&c.Caller)
 	}
 	req.PayForCopies = func(bytes int64) error { return ch.payForCopies(g.Quotas.CopyAccount(c.Who), bytes) }
 	if !req.Admin {

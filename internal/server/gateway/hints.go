@@ -18,7 +18,7 @@ func (g *Gateway) noteResults(ctx context.Context, c *Call, results []push.Resul
 			unmoved = append(unmoved, r.Ref)
 		}
 	}
-	g.Lister.NoteUnmoved(ctx, c.Caller, unmoved)
+	_ = g.Lister.NoteUnmoved(ctx, c.Caller, unmoved) // The push stands.
 	g.noteRefused(ctx, c, results)
 	g.Lister.NotePushed(ctx, c.Caller, updatesMade(results))
 }

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/browse"
@@ -116,10 +117,10 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, advertise.ErrTooMany):
 		return Problemf(http.StatusConflict, "%v: an administrator must unlist some with `coppice policy config REPO "+
 			"--unlist PREFIX`; until then, fetch by name with --no-tags, or add /~ to the URL", advertise.ErrTooMany)
-	case errors.Is(err, advertise.ErrTooManyOwn):
+	case errors.Is(err, owners.ErrTooMany):
 		return Problemf(http.StatusConflict, "%v; give each client its own user name, or use a token that was made with --shared, "+
-			"or add /~ to the URL", advertise.ErrTooManyOwn)
-	case errors.Is(err, advertise.ErrOwnUnknown):
+			"or add /~ to the URL", owners.ErrTooMany)
+	case errors.Is(err, owners.ErrUnknown):
 		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so your refs cannot all be listed, "+
 			"and nothing was changed; try again shortly, or push to the URL for one branch, /branch/NAME/~/REPO.git")
 	case errors.Is(err, advertise.ErrIncomplete) && isOutage:

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -292,13 +293,13 @@ func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
 		w := protocol.NewWriter(&clone)
 		(&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write(w)
 		w.Send()
-		reader, before := s.Token(auth.Read), s.Cluster.Index.Counts().Puts
+		reader, before := s.Token(auth.Read), s.Cluster.Cache.Counts().Puts
 		for i := range names {
 			s.do(fmt.Sprint("invented", i), reader, uploadPack, bytes.NewReader(clone.Bytes()), "Git-Protocol", "version=2")
 		}
 		time.Sleep(time.Minute)
-		if writes := s.Cluster.Index.Counts().Puts - before; writes*leastEntryBytes > quotaBytes {
-			t.Errorf("under a quota of %d bytes, %d names made %d writes to the index", quotaBytes, names, writes)
+		if writes := s.Cluster.Cache.Counts().Puts - before; writes*leastEntryBytes > quotaBytes {
+			t.Errorf("under a quota of %d bytes, %d names made %d writes to the cache", quotaBytes, names, writes)
 		}
 	})
 }
@@ -308,7 +309,7 @@ func TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet(t *testing.T) {
 		const names = 100
 		reader := s.Token(auth.Read)
 		invent := func(prefix string) (sets int) {
-			before := s.Cluster.Index.Sets()
+			before := s.callersSets()
 			for i := range names {
 				clone := "0012command=fetch\n00010032want " + s.First.String() + "\n0009done\n0000"
 				if _, text := s.do(fmt.Sprint(prefix, i), reader, uploadPack, strings.NewReader(clone), "Git-Protocol", "version=2"); !strings.Contains(text, "PACK") {
@@ -316,14 +317,14 @@ func TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet(t *testing.T) {
 				}
 			}
 			time.Sleep(time.Minute)
-			return int(s.Cluster.Index.Sets() - before)
+			return int(s.callersSets() - before)
 		}
 		if made := invent("first"); made < names {
-			t.Errorf("at first, %d names made %d sets in the index", names, made)
+			t.Errorf("at first, %d names made %d sets", names, made)
 		}
 		s.Quotas.Account(s.Call(reader).Who).Overdraw(quota.Notes, quota.ReaderBytesPerDay) // as a day of such names would
 		if made := invent("later"); made > 0 {
-			t.Errorf("past a day's bytes, %d names made %d sets in the index", names, made)
+			t.Errorf("past a day's bytes, %d names made %d sets", names, made)
 		}
 	})
 }
@@ -371,9 +372,6 @@ func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
 		"clones": func(s *site, _ object.ID, i int) {
 			s.commandAs(fmt.Sprint(i), (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write)
 		},
-		"partial clones": func(s *site, tip object.ID, i int) {
-			s.commandAs(fmt.Sprint(i), (&protocol.FetchRequest{Wants: []object.ID{tip}, Filter: "blob:none", Done: true}).Write)
-		},
 		"fetches by name": func(s *site, _ object.ID, i int) { s.listAs(fmt.Sprint(i), agentsBranch) },
 		"refused pushes": func(s *site, _ object.ID, i int) {
 			s.push(fmt.Sprint(i), s.writer, bodyOf(s.Client.PackOf(), protocol.Update{Ref: agentsBranch, New: s.First}))
@@ -389,13 +387,13 @@ func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
 					if limited {
 						s.limit(cluster.Quota{BytesPerDay: quotaBytes})
 					}
-					before := s.Cluster.Index.Sets()
+					before := s.callersSets()
 					for i := range tries {
 						try(s, tip, i)
 					}
 					time.Sleep(time.Minute)
-					if made := s.Cluster.Index.Sets() - before; limited && made*leastEntryBytes > quotaBytes || !limited && made < tries {
-						t.Errorf("limited=%v: %d %s made %d sets in the index", limited, tries, kind, made)
+					if made := s.callersSets() - before; limited && made*leastEntryBytes > quotaBytes || !limited && made < tries {
+						t.Errorf("limited=%v: %d %s made %d sets", limited, tries, kind, made)
 					}
 				})
 			}
@@ -422,7 +420,7 @@ func TestAFleetPaysOnlyForWhatIsNewAndAFetchThatCannotBeRememberedFails(t *testi
 		last := fleet
 		for ; shows(last, agentsBranch) && shows(last, "refs/heads/"); last++ {
 			if last > 100 {
-				t.Fatal("every new name gets a hint")
+				t.Fatal("every new name is remembered")
 			}
 		}
 		if text := s.listAs("late", agentsBranch); !strings.Contains(text, "reached its limit") || shows("late", "refs/heads/") {
@@ -439,7 +437,13 @@ func TestAFleetPaysOnlyForWhatIsNewAndAFetchThatCannotBeRememberedFails(t *testi
 		}
 		time.Sleep(time.Hour)
 		if !shows("late", agentsBranch) || !shows("late", "refs/heads/") {
-			t.Error("an hour later, a new name still gets no hint")
+			t.Error("an hour later, a new name still is not remembered")
 		}
 	})
+}
+
+// callersSets counts those in the cache, and the callers that have names.
+func (s *site) callersSets() int {
+	names, _ := s.Cluster.Refs.NamesAfter(s.t.Context(), refstore.Name{Caller: refstore.Caller{Repo: s.Cluster.Repo.ID}})
+	return s.Cluster.Cache.Sets() + len(slices.CompactFunc(names, func(a, b refstore.Name) bool { return a.Caller == b.Caller }))
 }

@@ -71,7 +71,7 @@ func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[prot
 	for i, u := range tags {
 		refs[i] = u.Ref
 	}
-	if !slices.ContainsFunc(ch.updates, refused) && (len(ch.updates) == 1 || g.Lister.Strict(ctx, c.Caller, refs)) {
+	if !slices.ContainsFunc(ch.updates, refused) && (len(ch.updates) == 1 || g.Lister.VisibilityOf(&c.Caller).Strict(ctx, refs)) {
 		return nil
 	}
 	there := map[protocol.Update]bool{}

@@ -15,7 +15,6 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -143,21 +142,10 @@ func (g *Gateway) Vouch(ctx context.Context, c *Call) error {
 	if g.Touch == nil {
 		return nil
 	}
-	if err := g.touch(ctx); err == nil || c.Repo != nil {
+	if err := g.Touch(ctx); err == nil || c.Repo != nil {
 		return err
 	}
 	return c.vouchByCatalog(ctx)
-}
-
-// touch tells the Lister if this node is or was cut off, since no request gets as far as the Lister then.
-func (g *Gateway) touch(ctx context.Context) error {
-	began := time.Now()
-	err := g.Touch(ctx)
-	failed := err != nil && ctx.Err() == nil
-	if failed || time.Since(began) > timeouts.Stretched(timeouts.ShardDown) {
-		g.Lister.NoteCutOff()
-	}
-	return err
 }
 
 // Confirm comes after a read, and before its answer. The shard's reply that brought a tip has also told of every

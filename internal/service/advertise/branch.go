@@ -3,27 +3,12 @@ package advertise
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // The URL for one branch is an exact Git repository of three refs at most: trunk, the branch, and the tag of its name.
 // Every caller is shown those alike, in a push and in a fetch, whatever the policy unlists. They lie in two slots.
-
-// Selects reports whether the caller's URL asks for any ref.
-func (c Caller) Selects() bool { return c.Scope != "" || c.Branch != "" }
-
-// Lists reports whether the caller's URL asks for a ref.
-func (c Caller) Lists(ref string) bool {
-	if c.Branch != "" {
-		return slices.Contains(c.branchRefs(), ref)
-	}
-	return c.Scope != "" && strings.HasPrefix(ref, c.Scope)
-}
-
-// Hides reports whether the caller's URL is for one branch, and so can neither show nor change a ref.
-func (c Caller) Hides(ref string) bool { return c.Branch != "" && !c.Lists(ref) }
 
 // branchRefs are in name order.
 func (c Caller) branchRefs() []string {
@@ -51,21 +36,12 @@ func (v *Lister) branchForFetch(ctx context.Context, c Caller, prefixes []string
 }
 
 // branchForPush does without trunk's shard, as any push does, and waits for the branch's.
-func (v *Lister) branchForPush(ctx context.Context, c Caller) (PushListing, error) {
-	tips, err := v.tips(ctx, c.Repo.ID, c.branchRefs())
+func (v *Lister) branchForPush(ctx context.Context, s *repoState, c Caller) ([]refdb.Tip, error) {
+	tips, err := v.tips(ctx, s.ID, c.branchRefs())
 	if slices.ContainsFunc(tips, func(tip refdb.Tip) bool { return tip.Err != nil && tip.Ref != c.Repo.Trunk }) {
-		tips, err = v.neededTips(ctx, c.Repo.ID, c.branchRefs())
+		tips, err = v.neededTips(ctx, s.ID, c.branchRefs())
 	}
-	if err != nil {
-		return PushListing{}, err
-	}
-	s := v.stateOf(c.Repo)
-	tips = s.showable(tips, nil)
-	seen := &pushNotes{lister: v, caller: c}
-	return PushListing{
-		Refs:  tipsOf(v.merged(ctx, c.Repo.ID, interleave(nil, tips), nil)),
-		Haves: v.haves(ctx, s, seen, tips),
-	}, nil
+	return s.showable(tips, nil), err
 }
 
 func (v *Lister) branchTags(ctx context.Context, c Caller) ([]refdb.Tip, error) {

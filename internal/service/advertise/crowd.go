@@ -72,7 +72,7 @@ func (s *repoState) crowdAmong(names []string) (prefix string) {
 
 // remedy says how an administrator makes room in the listing.
 func (s *repoState) remedy() string {
-	return fmt.Sprintf("`coppice policy config %s --unlist %s`", s.Name, cmp.Or(s.tallies.largestCrowd(), "PREFIX"))
+	return fmt.Sprintf("`coppice policy config %s --unlist %s`", s.Name, cmp.Or(s.tally.Load().crowd, "PREFIX"))
 }
 
 // advice is for a listing of so many refs, and is empty if that is within the limit. The verb is "lists" or "would list".
@@ -84,7 +84,7 @@ func (s *repoState) advice(verb string, refs int) string {
 	case refs > s.ceiling:
 		state = fmt.Sprintf("over %d refs, which makes clones fail", s.ceiling)
 	default:
-		state = fmt.Sprintf("%d refs, and its limit is %d. That slows fetches, and past %d new refs are refused", refs, s.Listing.Limit, s.brim())
+		state = fmt.Sprintf("%d refs, and its limit is %d. That slows fetches, and past %d new refs are refused", refs, s.Listing.Limit, s.softLimit())
 	}
 	return fmt.Sprintf("The repository %s %s %s. An administrator should run %s, or raise its --list-limit.", s.Name, verb, state, s.remedy())
 }
@@ -110,11 +110,11 @@ func (v *Lister) Crowded() (names []string) {
 // AdviseOnCrowd returns what an administrator should do about a listing that is over its limit now, or else "".
 func (v *Lister) AdviseOnCrowd(ctx context.Context, repo *cluster.Repo) string {
 	s := v.stateOf(repo)
-	refs, known := s.lengthOf(v.waitIfUseful(ctx, s, v.refresh(s)))
+	refs, known := s.lengthOf(v.waitWhileUp(ctx, v.refresh(s)))
 	if !known {
 		return ""
 	}
-	v.awaitTally(ctx, s, refs)
+	v.tallyOf(ctx, s, refs, true)
 	return s.advice("lists", refs)
 }
 
@@ -122,23 +122,23 @@ func (v *Lister) AdviseOnCrowd(ctx context.Context, repo *cluster.Repo) string {
 func (v *Lister) AdvisePusher(repo *cluster.Repo, made []protocol.Update) string {
 	s := v.stateOf(repo)
 	refs := s.lastLength()
-	if refs <= s.Listing.Limit || s.listedCreations(made) == 0 {
+	if !slices.ContainsFunc(made, func(u protocol.Update) bool { return u.Old.IsZero() && !s.unlisted.Contains(u.Ref) }) {
 		return ""
 	}
-	v.startTally(s, refs) // so that a later push is told the prefix, if this one is not
+	v.tallyOf(context.Background(), s, refs, false) // so that a later push is told the prefix, if this one is not
 	return s.advice("lists", refs)
 }
 
 // Forecast judges some new refs before they are added to those that a repository has. It warns if they would take the listing past its
 // limit, and fails if past its ceiling.
 func Forecast(repo *cluster.Repo, there, added []string) (warning string, _ error) {
-	s := &repoState{Repo: repo, policy: policyOf(repo), ceiling: max(ceilingFactor*repo.Listing.Limit, minCeilingRefs)}
+	s := newRepoState(repo, minCeilingRefs)
 	if !slices.ContainsFunc(added, func(ref string) bool { return !s.unlisted.Contains(ref) }) {
 		return "", nil
 	}
 	listed := slices.DeleteFunc(slices.Concat(there, added), s.unlisted.Contains)
 	slices.Sort(listed)
-	s.tallies.crowd = s.crowdAmong(listed)
+	s.tally.Load().crowd = s.crowdAmong(listed)
 	advice := s.advice("would list", len(listed))
 	if len(listed) > s.ceiling {
 		return "", fmt.Errorf("no ref was brought. %s Then run this again", advice)

@@ -182,7 +182,7 @@ func TestACrowdThatStaysListedIsReportedUntilItIsDealtWith(t *testing.T) {
 		}
 		w.tryToCreate(v, series{"bots", "bots/more-%[1]d", 700})
 		if err := v.MayCreate(ctx, bots, branches+"bots/last"); err == nil || !strings.Contains(err.Error(), command) {
-			t.Errorf("at the brim: %v", err)
+			t.Errorf("at the soft limit: %v", err)
 		}
 		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: branches + "bots/"}) })
 		if advice := v.AdviseOnCrowd(ctx, w.Repo); len(v.Crowded()) > 0 || advice != "" {
@@ -314,7 +314,7 @@ func TestNoListingIsTakenToItsCeilingThroughNodesThatHaveJustStarted(t *testing.
 		const ceiling = 3 * leewayParts * minCounters // so that a node lets two creations by uncounted
 		w.setPolicy(func(l *cluster.Listing) { l.Limit = ceiling / ceilingFactor })
 		v := w.withLowCeiling()
-		w.tryToCreate(v, series{"mallory", "people/%[1]d", v.stateOf(w.Repo).brim() + 10})
+		w.tryToCreate(v, series{"mallory", "people/%[1]d", v.stateOf(w.Repo).softLimit() + 10})
 		for _, surveyed := range []bool{false, true} {
 			restarted := w.withLowCeiling()
 			if surveyed {

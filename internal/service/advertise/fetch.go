@@ -10,7 +10,6 @@ import (
 
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -133,13 +132,8 @@ func waitLong[T any](ctx context.Context, f *batch.Call[T], long func(context.Co
 	return f.Wait(ctx)
 }
 
-// endsWithin waits a while for some work. As a rule that has overlapped other work, and has ended already.
+// endsWithin waits a while for some work.
 func endsWithin(done <-chan struct{}, limit time.Duration) bool {
-	select {
-	case <-done:
-		return true
-	default:
-	}
 	select {
 	case <-done:
 		return true
@@ -197,26 +191,13 @@ func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, q *qu
 			within = within.Without(refstore.Below(prefix))
 		}
 	}
-	reading := batch.Go(func() (owners.Owned, error) { return v.ownRefs(ctx, c, within, false) })
-	known := v.read(ctx, c, index.FromAll)
-	var err error
-	if known.err != nil { // This node may be cut off until the shards answer.
-		if _, err = reading.Wait(ctx); err == nil {
-			known, err = v.readWhole(ctx, c)
-		}
-	}
-	var named []refdb.Tip
-	if err == nil {
-		named, err = v.tipsOfNames(ctx, c, known, within.Contains)
-	}
-	var own owners.Owned
-	if err == nil {
-		own, err = reading.Wait(ctx)
-	}
+	naming := batch.Go(func() ([]refdb.Tip, error) { return v.tipsOfNames(ctx, c, within) })
+	own, err := v.ownRefs(ctx, c, within, false)
 	if err != nil {
 		return nil, incomplete(err)
 	}
-	return slices.DeleteFunc(append(named, own.Tips...), func(tip refdb.Tip) bool { return !hasAnyPrefix(tip.Ref, q.wide) }), nil
+	named, err := naming.Wait(ctx)
+	return append(named, own.Tips...), err
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
@@ -259,15 +240,11 @@ func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	if !strings.HasPrefix(prefix, tags) || !s.hidesAny(prefix) {
 		return annotated, nil
 	}
-	annotated = slices.Clone(annotated)
-	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
-		if err != nil {
-			return nil, err
-		}
-		if !tip.Peeled.IsZero() && s.unlisted.Contains(tip.Ref) {
-			annotated = append(annotated, tip)
-		}
+	more, err := v.list(ctx, refstore.Range{Repo: s.ID, Prefix: prefix})
+	if err != nil {
+		return nil, err
 	}
+	annotated = slices.Concat(annotated, slices.DeleteFunc(more, func(tip refdb.Tip) bool { return tip.Peeled.IsZero() || !s.unlisted.Contains(tip.Ref) }))
 	slices.SortStableFunc(annotated, refdb.ByPeeled)
 	return annotated, nil
 }
@@ -276,7 +253,7 @@ func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 func (v *Lister) Listed(ctx context.Context, c Caller) iter.Seq2[refdb.Tip, error] {
 	return tipsOf(func(yield func(Run, error) bool) {
 		listing, err := v.ForFetch(ctx, c, nil, FetchHooks{})
-		if errors.Is(err, ErrTooManyOwn) {
+		if errors.Is(err, owners.ErrTooMany) {
 			c.Who.Shared = true
 			listing, err = v.ForFetch(ctx, c, nil, FetchHooks{})
 		}

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -20,9 +21,8 @@ func TestFetchByNameAsksOneShardAndIsRemembered(t *testing.T) {
 	inWorld(t, 300, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		for name, ref := range map[string]string{"others/1": "others/1", "refs/heads/others/2": "others/2"} {
-			time.Sleep(copyTTL)
 			got := w.costOf(func() { w.wantFetch(v, alice, byName(name), ref) })
-			if want := (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
+			if want := (cost{reads: 1, shards: 1, remembers: 1}); got != want {
 				t.Errorf("%s costs %+v, want %+v", name, got, want)
 			}
 		}
@@ -30,7 +30,7 @@ func TestFetchByNameAsksOneShardAndIsRemembered(t *testing.T) {
 
 		w.wantFetch(v, alice, byName("others/3", tags), "others/3")
 		got := w.costOf(func() { w.wantFetch(v, alice, byName("others/4", tags), "others/4") })
-		if want := (cost{reads: 2, shards: 2, gets: 1, puts: 1}); got != want {
+		if want := (cost{reads: 2, shards: 2, remembers: 1}); got != want {
 			t.Errorf("with tags it costs %+v, want %+v", got, want)
 		}
 	})
@@ -120,7 +120,7 @@ func TestAGlobIsCompleteThoughItsCallerHasUsedItsPrefixAsAName(t *testing.T) {
 			w.create(branches + name)
 			matches = append(matches, name)
 		}
-		w.hint(v, agent, prefix)
+		w.name(v, agent, prefix)
 		w.wantFetch(v, agent, byName("others/1"), "others/1")
 		w.wantFetch(v, agent, byName(trunk, prefix, tags), besideMain(matches, []string{"others/1"})...)
 
@@ -137,12 +137,11 @@ func TestAnUpstreamBringsNoCrowdOfStrangersBranches(t *testing.T) {
 		}
 		v, agent, fleet := w.gateway(), w.user("agent"), w.shared("fleet")
 		w.createAs(agent, "task", 1)
-		w.hint(v, agent, upstream)
+		v.NotePushed(w.t.Context(), agent, []protocol.Update{{Ref: upstream, New: w.commits[0]}})
 		ofAShallowClone, ofAFullClone := byName(trunk, upstream, tags), []string{branches, upstream, tags}
 		w.wantFetch(v, agent, ofAShallowClone, "main", "task/0", "task/0-"+canaryName)
 
 		w.Push(upstream, object.ID{}, nil)
-		time.Sleep(2 * pushSpan)
 		w.forPush(v, agent)
 		w.wantFetch(v, agent, ofAFullClone, "main")
 		for _, glob := range [][]string{ofAShallowClone, ofAFullClone} {

@@ -9,7 +9,6 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 )
 
 // A client that owns none of the commits it is shown uploads its whole history, and trunk's tip is
@@ -22,40 +21,39 @@ const (
 	// denseSampling is how many multiples of each power of two the dense samples have. The usual samples have one.
 	denseSampling = 8
 
-	maxServedHaves = 2*servedCells + index.MaxServed + maxServedAtAddress
-	maxHaves       = 1 + maxServedHaves + maxSamples
+	// maxServedByName is when the name's set of notes is full.
+	maxServedByName, maxServedHaves = 64, 160
 )
 
 // haves returns commits that the caller may own. A ref reaches each, so it stays stored for as
 // long as that ref is not rewritten, which is what a ".have" line promises.
-func (v *Lister) haves(ctx context.Context, s *repoState, seen *pushNotes, listed []refdb.Tip) []object.ID {
-	notes := seen.served(ctx)
-	cloned := branchesOf(notes) // Nearby names the same ones.
-	notes = slices.DeleteFunc(notes, func(n servedNote) bool {
+func (v *Lister) haves(ctx context.Context, s *repoState, seen notes, listed []refdb.Tip) []object.ID {
+	cloned := branchesOf(seen.served) // Nearby names the same ones.
+	notes := slices.DeleteFunc(seen.served, func(n servedNote) bool {
 		isListed := func(tip refdb.Tip) bool { return tip.ID == n.commit }
 		return n.branch != "" && (!slices.Contains(cloned, n.branch) || slices.ContainsFunc(listed, isListed))
 	})
-	up, stop := whileUp(ctx, v.anyDown(s.ID, []string{s.Trunk}))
-	defer stop()
-	trunk, err := v.refDB.Trunk(up, s.Repo)
+	trunk, err := v.refDB.Trunk(ctx, s.Repo)
 	if err != nil || !trunk.Exists() {
 		return v.stillReached(ctx, s, nil, notes)
 	}
-	kept, density := &s.samples, line.Position(1)
-	if seen.shared {
+	kept, density, ttl := &s.samples, line.Position(1), samplesTTL
+	if seen.looksShared {
 		kept, density = &s.denseSamples, denseSampling
 	}
-	load := func(ctx context.Context, old haveSamples) (haveSamples, error) {
-		return v.loadSamples(ctx, s, old, density)
+	if kept.cached().line != trunk.Line.ID { // Without them a client may upload all its history, which takes longer than any wait.
+		ttl = 0
 	}
-	samples := kept.get(ctx, samplesTTL, load)
-	if samples.line != trunk.Line.ID { // Without them a client may upload all its history, which takes longer than any wait.
-		samples = kept.await(ctx, load)
-	}
+	samples := kept.get(ctx, ttl, func(ctx context.Context, old haveSamples) (haveSamples, error) {
+		reader := v.objectDB.NewReader(s.Repo)
+		built, err := buildSamples(ctx, reader.Open(trunk.Line), old.known, density)
+		reader.RestartIfGone(err)
+		return built, err
+	})
 
 	served := v.stillReached(ctx, s, trunk, notes)
 	served = served[:min(len(served), maxServedHaves)]
-	haves := make([]object.ID, 0, min(1+len(served)+len(samples.commits), maxHaves))
+	haves := make([]object.ID, 0, 1+len(served)+len(samples.commits))
 	// The record may be a copy from before the tip that is listed.
 	if slices.ContainsFunc(listed, func(tip refdb.Tip) bool { return tip.Ref == s.Trunk && tip.ID == trunk.Tip }) {
 		served = slices.DeleteFunc(served, func(commit object.ID) bool { return commit == trunk.Tip })
@@ -90,18 +88,7 @@ func samplePositions(last, density line.Position) (positions []line.Position) {
 	return append(positions, 1)
 }
 
-// loadSamples builds trunk's have samples, and reads only the commits that the old samples lack.
-func (v *Lister) loadSamples(ctx context.Context, s *repoState, old haveSamples, density line.Position) (haveSamples, error) {
-	trunk, err := v.refDB.Trunk(ctx, s.Repo)
-	if err != nil || !trunk.Exists() {
-		return haveSamples{}, err
-	}
-	reader := v.objectDB.NewReader(s.Repo)
-	built, err := buildSamples(ctx, reader.Open(trunk.Line), old.known, density)
-	reader.RestartIfGone(err)
-	return built, err
-}
-
+// buildSamples reads only the commits that are not known from the last samples.
 func buildSamples(
 	ctx context.Context, trunk *objectdb.Line, known map[line.Mark]object.ID, density line.Position,
 ) (haveSamples, error) {

@@ -1,14 +1,13 @@
 // Package advertise makes ref advertisements: the list of refs that Git asks for before it fetches or pushes.
 //
-// A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
-// shown the refs that the caller owns (own.go), and those that they have named (named.go). Each node keeps the listed
-// refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the
-// crowd is found (tally.go), reported (crowd.go), and in the end stopped (brim.go). Only an administrator unlists it.
+// The rule: a caller is shown every ref that it owns (package owners). A fetch also lists the listed refs, which are all but those under
+// the prefixes that a repository's policy unlists, and all that the caller has named (fetch.go, names.go). A push is also shown trunk, the
+// last few of those names, and the listed refs if they are few (push.go, small.go).
 //
-// A push is shown trunk if it may move that, the caller's own refs, the last few that they named, and the listed refs if those are few
-// (push.go, small.go, large.go). The names, and the hints that stand in for a shard that is down (hints.go), are the caller's
-// notes in the index (notes.go). A push is also shown
-// some trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not shown every ref,
+// Each node keeps the listed refs, encoded, and brings them up to date by their changes (listing.go, refresh.go, seal.go). When they
+// outgrow their limit, the crowd is found (tally.go), reported (crowd.go), and in the end stopped (limit.go).
+//
+// A push is shown commits that the caller may have, so that it uploads little (haves.go, notes.go). Where it is not shown every ref,
 // a canary gives away a push that would prune (canary.go). One does so for a glob that looks like a pull, too (upstream.go).
 //
 // The package guarantees that:
@@ -21,19 +20,21 @@ package advertise
 
 import (
 	"context"
-	"sync"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -45,24 +46,11 @@ const (
 	// A node keeps listings of so many refs in all, counting repoWeightRefs more for each repository (I7).
 	maxCachedRefs  = 2 << 20
 	repoWeightRefs = 512
+	maxCallers     = 1 << 15
 
-	// readTimeout bounds a read that a request cannot do without.
+	// readTimeout is the deadline of a push's advertisement, and of work that requests share.
 	readTimeout = 10 * time.Second
 )
-
-// Caller is who asks, and through which URL.
-type Caller struct {
-	Repo *cluster.Repo
-	Who  auth.Identity
-	// Scope, if set, is a prefix below which the URL asks for every ref.
-	Scope string
-	// Branch, if set, is the short name of the one branch that the URL is for.
-	Branch string
-	// Address is the client's host, if that is known. Like the user name, it selects index entries and proves nothing.
-	Address string
-	// Quota, if not nil, pays for what the caller's fetches add to the index.
-	Quota *quota.Account
-}
 
 // Catalog is where policies are kept. *catalog.Catalog is one.
 type Catalog interface {
@@ -74,28 +62,28 @@ type Catalog interface {
 type Lister struct {
 	objectDB *objectdb.Store
 	refDB    *refdb.DB
-	index    index.Store
-	toll     *index.Toll
+	names    refstore.Names
+	cache    cache.Cache
 	catalog  Catalog
 	isDown   func(cluster.ShardID) bool
-	// minCeiling is minCeilingRefs, except in tests.
+	// minCeiling is minCeilingRefs and readOwn is owners.Shown, except in tests.
 	minCeiling int
+	readOwn    func(context.Context, *refdb.DB, owners.Request) (owners.Listing, error)
 
-	repos  *otter.Cache[cluster.RepoID, *repoState]
-	copies copies
-	places *otter.Cache[placeKey, place]
-	// skipped holds each cluster.ShardID, cluster.Slot or peersOf that failed the last read, so that one listing waits for it and not each.
-	skipped sync.Map
-	// cutOffSeen is when this node was last found to reach no shard.
-	cutOffSeen atomic.Pointer[time.Time]
+	repos   *otter.Cache[cluster.RepoID, *repoState]
+	callers *otter.Cache[refstore.Caller, *callerState]
+	paid    *otter.Cache[cache.Key, struct{}]
+	places  *otter.Cache[placeKey, place]
 }
 
 // New returns a Lister over a cluster's stores. IsDown is the ref store's judgement of a shard.
 func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Lister {
 	return &Lister{
-		objectDB: store, refDB: store.RefDB, index: store.Index, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
-		toll:   index.NewToll(store.Index),
-		places: otter.Must(&otter.Options[placeKey, place]{MaximumSize: maxPlaces}),
+		objectDB: store, refDB: store.RefDB, names: store.RefDB.Names(), cache: store.RefDB.Cache(), catalog: catalog,
+		isDown: isDown, minCeiling: minCeilingRefs, readOwn: owners.Shown,
+		callers: otter.Must(&otter.Options[refstore.Caller, *callerState]{MaximumSize: maxCallers}),
+		paid:    otter.Must(&otter.Options[cache.Key, struct{}]{MaximumSize: 4 * maxCallers}),
+		places:  otter.Must(&otter.Options[placeKey, place]{MaximumSize: maxPlaces}),
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
 			MaximumWeight: maxCachedRefs,
 			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },
@@ -114,28 +102,34 @@ type repoState struct {
 
 	refresher refresher
 	sealed    sealedTags
-	tallies   tallies
-	// listedRefs is the length of the last listing, and uncounted how many refs this node has added since.
-	listedRefs, uncounted atomic.Int64
-	// tooLong says that the listing has since been found past its ceiling.
-	tooLong atomic.Bool
-	// unchecked is how many listed refs this node has been asked to create since it last saw that there was room.
-	unchecked atomic.Int64
-	creations creations
-	// listedAt is when the last refresh that succeeded began, in milliseconds. A headcount is of the refs pushed since.
-	listedAt  atomic.Int64
-	headcount atomic.Pointer[headcount]
-	counting  singleflight.Group
+	// listedRefs is the length of the last whole listing, and listedAt when its refresh began, in milliseconds.
+	listedRefs, listedAt atomic.Int64
+	// The last refresh found the listing past its ceiling, or with no part that a push could be shown. recheck paces those that pushes then ask for.
+	tooLong, lacksSmallPart atomic.Bool
+	recheck                 rate.Sometimes
+
+	// uncounted is how many listed refs this node has made since it last asked for a count, and unchecked how many it has been asked
+	// to make since it last saw that there was room. creating has those that are under way.
+	uncounted, unchecked atomic.Int64
+	creating             counts
+	// tally is never nil, and gained is nil unless a shard has been down since the last whole listing.
+	tally, gained atomic.Pointer[tally]
+	counting      singleflight.Group
 
 	large memo[bool]
 	// namespaces are the unusual ones of a large repository.
 	namespaces memo[[]string]
 	// small is every ref, if the repository has been small. It gives the names of refs that cannot be read, and never a tip.
 	small atomic.Pointer[[]refdb.Tip]
-	// noSmallPart is when the listing was last seen to have no part that a push could be shown.
-	noSmallPart atomic.Pointer[time.Time]
 	// denseSamples are built only for callers who share a user name.
 	samples, denseSamples memo[haveSamples]
+}
+
+func newRepoState(repo *cluster.Repo, minCeiling int) *repoState {
+	s := &repoState{Repo: repo, policy: policyOf(repo), ceiling: max(ceilingFactor*repo.Listing.Limit, minCeiling)}
+	s.sealed.refreshes.Pipelined, s.recheck.Interval = true, sizeTTL
+	s.tally.Store(&tally{counts: new(counts)})
+	return s
 }
 
 // governs reports whether the state was made for a repository's present name and policy.
@@ -153,10 +147,7 @@ func (v *Lister) stateOf(repo *cluster.Repo) *repoState {
 		if found && old.governs(repo) {
 			return old, otter.CancelOp
 		}
-		ceiling := max(ceilingFactor*repo.Listing.Limit, v.minCeiling)
-		s := &repoState{Repo: repo, policy: policyOf(repo), ceiling: ceiling}
-		s.sealed.refreshes.Pipelined = true
-		return s, otter.WriteOp
+		return newRepoState(repo, v.minCeiling), otter.WriteOp
 	})
 	s.same.Store(repo)
 	return s
@@ -169,14 +160,24 @@ func (v *Lister) latest(repo *cluster.Repo) *cluster.Repo {
 	return repo
 }
 
-// setListedRefs notes the length of a listing, and has the cache weigh it again if that has changed much.
-func (v *Lister) setListedRefs(s *repoState, refs int64) {
-	if before := s.listedRefs.Swap(refs); before/repoWeightRefs != refs/repoWeightRefs {
-		v.repos.ComputeIfPresent(s.ID, func(kept *repoState) (*repoState, otter.ComputeOp) { return kept, otter.WriteOp })
-	}
+// reweigh has the cache of repositories weigh one again.
+func (v *Lister) reweigh(s *repoState) {
+	v.repos.ComputeIfPresent(s.ID, func(kept *repoState) (*repoState, otter.ComputeOp) { return kept, otter.WriteOp })
 }
 
 // detached is the context of work that several requests share, or that outlives its request.
 func detached(timeout time.Duration) (context.Context, context.CancelFunc) {
 	return timeouts.WithStretched(context.Background(), timeout)
+}
+
+// inBackground does work that no request fails for.
+func inBackground(work func(context.Context) error) *batch.Call[any] {
+	return batch.Go(func() (any, error) {
+		ctx, cancel := detached(readTimeout)
+		defer cancel()
+		if err := work(ctx); err != nil {
+			slog.Debug("some of a listing's work in the background has failed", "err", err)
+		}
+		return nil, ctx.Err()
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -166,6 +167,18 @@ func (l *listing) runs(prefixes ...string) (runs []Run) {
 		}
 	}
 	return runs
+}
+
+// below returns the refs that have a prefix. If they are more than most, it may leave out some of the rest.
+func (l *listing) below(prefix string, most int) (tips []refdb.Tip) {
+	for i, end := chunkFor(l.chunks, prefix), refstore.Below(prefix).End; i < len(l.chunks) && len(tips) <= most; i++ {
+		from, _ := search(l.chunks[i].tips, prefix)
+		to, _ := search(l.chunks[i].tips, end)
+		if tips = append(tips, l.chunks[i].tips[from:to]...); to < len(l.chunks[i].tips) {
+			break
+		}
+	}
+	return tips
 }
 
 // tip returns the tip of a listed ref, whose ID is zero if it does not exist.

@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -51,15 +50,10 @@ func (v *Lister) otherNamespaces(ctx context.Context, s *repoState) []string {
 	return slices.Concat(measured, v.latest(s.Repo).Namespaces)
 }
 
-// announceNamespaces tells every node of those that some updates have begun. The catalog forgets none, so pushes can change
+// announceNamespaces tells every node of those that some new refs have begun. The catalog forgets none, so pushes can change
 // it only a few times. They do not wait long for that, since a measurement will find the namespaces too.
-func (v *Lister) announceNamespaces(ctx context.Context, s *repoState, updates []protocol.Update) {
-	var created []string
-	for _, u := range updates {
-		if u.Old.IsZero() && !hasAnyPrefix(u.Ref, usualNamespaces) && utf8.ValidString(namespaceOf(u.Ref)) { // The catalog is JSON.
-			created = append(created, u.Ref)
-		}
-	}
+func (v *Lister) announceNamespaces(ctx context.Context, s *repoState, created []string) {
+	created = slices.DeleteFunc(created, func(ref string) bool { return !utf8.ValidString(namespaceOf(ref)) }) // The catalog is JSON.
 	grown := func(repo *cluster.Repo) []string { return namespacesOf(slices.Concat(repo.Namespaces, created)) }
 	if repo := v.latest(s.Repo); len(created) == 0 || len(grown(repo)) == len(repo.Namespaces) {
 		return
@@ -71,7 +65,7 @@ func (v *Lister) announceNamespaces(ctx context.Context, s *repoState, updates [
 			}
 			return nil
 		})
-	}), timeouts.Listing)
+	}).Done(), timeouts.Listing)
 }
 
 // seekNamespaces reads the first ref of each unusual namespace. It returns those that it has found with any error.

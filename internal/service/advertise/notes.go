@@ -1,285 +1,210 @@
 package advertise
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/cespare/xxhash/v2"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/support/batch"
-	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/internal/support/wait"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/cache"
 )
 
-// What is noted of a caller is in five sets of the index. They are placed by the user name, so one call reads or writes
-// them all. The first two are the root credential's own, and no stranger can push anything out of those. The others follow
-// the user name across credentials.
+// A caller's *notes* are in the cache, so to lose them costs only a larger upload or a refusal. They are the refs that it has lately
+// created or been refused, and the commits that it was served. Those are in three sets, and a push is shown all three:
+//
+//	the credential's own set    this credential and user name  no other credential can write to it
+//	the name's set              any credential with this name  for a renewed token, or a clone by a read token
+//	the name's set at a host    the same, from this address    for a name that many clones share
+//
+// In each, a credential has a group of a few members for its clones of trunk, one for other clones and one for later fetches. So it
+// pushes out no other's, and a clone that fetches often does not push out one that never does. The third set is placed by its address,
+// so that a popular name is no hot spot, and is read only if the name looks shared. All the rest lie on one node.
 const (
-	ownPushed = iota // It also has refusals, and the cells of served commits.
-	ownFetched
-	namedPushed
-	namedFetched
-	namedServed
-	noteSets
+	cloneGroup, branchGroup, fetchGroup = "/clone ", "/branch ", "/fetch "
+	// A name looks shared once it has been served at so many addresses, or a credential has filled its group of clones.
+	sharedAddresses, sharedClones = 4, 8
+	// A member ends in a commit. Its value is the commit's line, a hash of the address to which it went, and any ref but trunk.
+	addressOffset = len(line.ID{})
+	refOffset     = addressOffset + crc32.Size
+	// servedBytes is what a credential's quota pays when a node first notes a commit for a user name and an address.
+	servedBytes = 256
 
-	// toNamed is the distance from a credential's own set to the user name's.
-	toNamed = namedPushed - ownPushed
+	// A push is shown up to maxRefused refs for at least retrySpan after their refusal, or sharedRefused with a shared credential.
+	maxRefused, sharedRefused = 2000, 128
+	retrySpan                 = 5 * time.Minute
 )
 
-const (
-	// noteTTL is when an unused note is forgotten, so that users who have left take no space. One in use is renewed after renewalAge.
-	noteTTL, renewalAge = 90 * 24 * time.Hour, 24 * time.Hour
-	// tombstoneTTL outlasts the repair of a node that missed a removal.
-	tombstoneTTL = time.Minute
-	// maxSkew is how far apart two nodes' clocks may be, and still count as agreeing.
-	maxSkew = 100 * time.Millisecond
-
-	// A whole fleet's notes lie on three nodes. So for a shared credential, a gateway reads only the latest sharedNotes of each
-	// set, one read at a time, and drops the writes that pass a rate.
-	sharedNotes                             = 256
-	sharedWritesPerSecond, sharedWriteBurst = 20, 200
-)
-
-// notes are a caller's sets, each with its latest member first. Requests may share them.
-type notes struct {
-	sets [noteSets][]index.Entry
-	// err is set unless a quorum of the index answered.
-	err error
+func (c Caller) userKey(kind cache.Kind) cache.Key {
+	return cache.Key{Kind: kind, Repo: c.Repo.ID, Name: c.key().User + cache.TagEnd}
 }
 
-// notebook is what a gateway keeps about one caller for a minute or two. It never stands in for a read of their refs or names.
-type notebook struct {
-	keys         [noteSets]index.Key
-	sharedReads  batch.Shared[notes]
-	sharedWrites *rate.Limiter
-	// notice is for the caller's next fetch that sends a pack. isUntidy asks that fetch to forget some names.
-	notice   atomic.Pointer[string]
-	isUntidy atomic.Bool
-
-	mu sync.Mutex
-	// hints are the own refs that had hints at the last advertisement, in name order. served is the name's set as of readAt.
-	// Both only spare a write that would change nothing.
-	hints  []string
-	served []index.Entry
-	readAt time.Time
-	// countedBytes is how much of the copy has been added to generationBytes.
-	countedBytes    int64
-	generationBytes *atomic.Int64
+func (c Caller) ownKey(kind cache.Kind) cache.Key {
+	key := c.userKey(kind)
+	key.Name += c.key().Credential
+	return key
 }
 
-func (v *Lister) notebookOf(c Caller) *notebook {
-	return v.copies.of(ownKey(c.Repo.ID, c.Who.Person(), c.Who.Root()))
+func (c Caller) addressKey() cache.Key {
+	return cache.Key{Kind: cache.KindServedAt, Repo: c.Repo.ID, Name: c.Address + " " + c.key().User}
 }
 
-// ownKey tags the sets of a caller with no user name by the credential, so that such callers do not all fall to one node.
-func ownKey(repo cluster.RepoID, person, credentialID string) index.Key {
-	credential := auth.ShortID(credentialID)
-	name := cmp.Or(person, "\n"+credential) + index.TagEnd + credential // No user name has a control character.
-	return index.Key{Kind: index.KindPushed, Repo: repo, Name: name}
+// refusedKey is another in each retrySpan.
+func (c Caller) refusedKey(at time.Time) cache.Key {
+	key := c.ownKey(cache.KindRefused)
+	key.Name += fmt.Sprint(" ", at.Truncate(retrySpan).Unix())
+	return key
 }
 
-func keysOf(own index.Key) [noteSets]index.Key {
-	tag := own.Name[:strings.Index(own.Name, index.TagEnd)+1]
-	return [noteSets]index.Key{
-		ownPushed:    own,
-		ownFetched:   {Kind: index.KindHint, Repo: own.Repo, Name: own.Name + " fetched"},
-		namedPushed:  {Kind: index.KindHint, Repo: own.Repo, Name: tag + " pushed"},
-		namedFetched: {Kind: index.KindHint, Repo: own.Repo, Name: tag + " fetched"},
-		namedServed:  {Kind: index.KindServed, Repo: own.Repo, Name: tag},
+// Served learns that the caller now has a commit on a line of trunk, and whether it began a clone.
+func (v *Lister) Served(c Caller, commit object.ID, on line.ID, cloned bool) {
+	group := fetchGroup
+	if cloned {
+		group = cloneGroup
 	}
+	v.noteServed(c, group, commit, line.Name{ID: on})
 }
 
-func newNotebook(own index.Key, generationBytes *atomic.Int64) *notebook {
-	return &notebook{keys: keysOf(own), generationBytes: generationBytes, sharedWrites: rate.NewLimiter(sharedWritesPerSecond, sharedWriteBurst)}
+// ClonedBranch is Served for a commit that began a clone, and was found on the line of another ref than trunk.
+func (v *Lister) ClonedBranch(c Caller, commit object.ID, on line.Name) {
+	v.noteServed(c, branchGroup, commit, on)
 }
 
-func (b *notebook) tell(notice string) { b.notice.Store(&notice) }
-
-func (b *notebook) hasHint(ref string) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return contains(b.hints, ref)
-}
-
-func (b *notebook) setHints(refs []string) {
-	for i, ref := range refs {
-		refs[i] = strings.Clone(ref) // or they would keep whole replies
-	}
-	slices.Sort(refs)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.hints = refs
-	b.count()
-}
-
-func readLimit(c Caller) int {
-	if c.Who.IsShared() {
-		return sharedNotes
-	}
-	return index.MaxMembers
-}
-
-// read makes do with whatever the index can tell.
-func (v *Lister) read(ctx context.Context, c Caller, width index.Width) notes {
-	b := v.notebookOf(c)
-	if !c.Who.IsShared() {
-		return v.readSets(ctx, b, width, index.MaxMembers)
-	}
-	known, err := b.sharedReads.Next(func() (notes, error) {
-		ctx, cancel := detached(readTimeout)
-		defer cancel()
-		return v.readSets(ctx, b, index.FromQuorum, sharedNotes), nil
-	}).Wait(ctx)
-	known.err = cmp.Or(err, known.err)
-	return known
-}
-
-func (v *Lister) readSets(ctx context.Context, b *notebook, width index.Width, limit int) (known notes) {
-	now := clock.Now()
-	stored, err := v.index.GetTagged(ctx, width, limit, b.keys[:]...)
-	for set, key := range b.keys {
-		end := slices.IndexFunc(stored, func(e index.Entry) bool { return e.Key != key })
-		if end < 0 {
-			end = len(stored)
+// noteServed has a clone wait: a push may follow at once, and without the note a shallow one uploads its whole tree.
+func (v *Lister) noteServed(c Caller, group string, commit object.ID, on line.Name) {
+	// Under names and addresses of its own invention, a credential could push all others' notes out of the cache.
+	if _, isPaid := v.paid.GetIfPresent(c.addressKey()); !isPaid && c.Quota.Limits(quota.Notes) {
+		if c.Quota.TakeHint(servedBytes) != nil {
+			return
 		}
-		known.sets[set], stored = stored[:end:end], stored[end:]
+		v.paid.Set(c.addressKey(), struct{}{})
 	}
-	if known.err = err; err == nil {
-		b.setServed(known.sets[namedServed], now)
+	address := crc32.NewIEEE()
+	_, _ = address.Write([]byte(c.Address)) // It never fails.
+	holder := xxhash.Sum64String(c.Who.ID + "\n" + c.Who.Subject)
+	entry := func(key cache.Key) cache.Entry {
+		return cache.Entry{Key: key, Member: fmt.Sprintf("%x%s%s", holder, group, commit), Value: append(address.Sum(on.ID[:]), on.Ref...)}
 	}
-	return known
+	entries := []cache.Entry{entry(c.userKey(cache.KindServed))}
+	if c.Who.Allows(c.Repo.ID, auth.Write) {
+		entries = append(entries, entry(c.ownKey(cache.KindServed)))
+	}
+	var atAddress []cache.Entry
+	if c.Address != "" {
+		atAddress = append(atAddress, entry(c.addressKey()))
+	}
+	switch {
+	case group != fetchGroup:
+		v.cache.Put(context.Background(), append(entries, atAddress...)...)
+	case c.Who.IsShared() || !c.Who.Allows(c.Repo.ID, auth.Write):
+		v.cache.Post(append(entries, atAddress...)...)
+	default:
+		v.cache.Post(atAddress...)
+		inBackground(func(ctx context.Context) error { v.cache.Put(ctx, entries...); return nil })
+	}
 }
 
-// errNoQuorum means that a caller's notes could not be read in full.
-var errNoQuorum = fmt.Errorf("%w: none of its nodes is sure to have the caller's names", index.ErrUnavailable)
-
-// readWhole is read for a listing that Git may prune by. It waits for a quorum as long as for a shard, since links return one by
-// one after a cut. Then one owner that is up to date will do: every shard has answered, so the others are down, and not cut off.
-func (v *Lister) readWhole(ctx context.Context, c Caller) (notes, error) {
-	for deadline := time.Now().Add(timeouts.ShardCall); ; {
-		known, isLate := v.read(ctx, c, index.FromAll), time.Now().After(deadline)
-		heardTheRest := isLate && errors.Is(known.err, index.ErrIncomplete)
-		if known.err == nil || heardTheRest && (errors.Is(known.err, index.ErrMinority) || v.hasAcceptedLoss(ctx, c)) {
-			return known, nil
+// NotePushed is told of the updates that the caller has made.
+func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
+	var created []string
+	var entries []cache.Entry
+	for _, u := range updates {
+		if u.Old.IsZero() {
+			created = append(created, u.Ref)
 		}
-		if isLate || !wait.For(ctx, timeouts.IndexDown) {
-			return notes{}, cmp.Or(ctx.Err(), errNoQuorum)
-		}
-	}
-}
-
-// writeSurely saves notes that a listing needs. It waits for the index as long as for a shard.
-func (v *Lister) writeSurely(ctx context.Context, c Caller, entries []index.Entry) error {
-	for deadline := time.Now().Add(timeouts.ShardCall); len(entries) > 0; {
-		err := v.index.Put(ctx, entries...)
-		if !errors.Is(err, index.ErrUnavailable) {
-			return err
-		}
-		if v.hasAcceptedLoss(ctx, c) {
-			break
-		}
-		if time.Now().After(deadline) || !wait.For(ctx, timeouts.IndexDown) {
-			return fmt.Errorf("noting the caller's refs: %w", cmp.Or(ctx.Err(), err))
-		}
-	}
-	return nil
-}
-
-// hasAcceptedLoss reports whether the index's missing nodes may be gone for good, so that those which are left must do: an
-// operator has run a recovery, and this node is not cut off.
-func (v *Lister) hasAcceptedLoss(ctx context.Context, c Caller) bool {
-	if v.catalog.State().Recovered == 0 {
-		return false
-	}
-	_, err := v.neededTips(ctx, c.Repo.ID, []string{c.Repo.Trunk})
-	return err == nil
-}
-
-// inBothSets returns the entries that note some refs, in one of a credential's own sets and in the user name's.
-func (b *notebook) inBothSets(set int, refs []string, value []byte, consistency index.Consistency) []index.Entry {
-	entries := b.inSet(set, refs, value, consistency)
-	for _, e := range entries {
-		e.Key = b.keys[set+toNamed]
-		entries = append(entries, e)
-	}
-	return entries
-}
-
-func (b *notebook) inSet(set int, refs []string, value []byte, consistency index.Consistency) (entries []index.Entry) {
-	now := clock.Now()
-	for _, ref := range refs {
-		entries = append(entries, index.Entry{Key: b.keys[set], Member: ref, Value: value, Stamp: now, TTL: noteTTL, Consistency: consistency})
-	}
-	return entries
-}
-
-// everyRef returns, with repeats, each ref that has a note.
-func (n notes) everyRef() []string {
-	return membersWhere(slices.Concat(n.sets[:namedServed]...), isRef)
-}
-
-func isRef(e index.Entry) bool { return strings.HasPrefix(e.Member, allRefs) }
-
-func membersWhere(set []index.Entry, holds func(index.Entry) bool) (members []string) {
-	for _, e := range set {
-		if holds(e) {
-			members = append(members, e.Member)
-		}
-	}
-	return members
-}
-
-// latest returns the first refs of a set. One with a stamp in the future takes none of the places, so that a wrong
-// clock keeps no later one out.
-func latest(set []index.Entry, most int) (refs []string) {
-	now := clock.Now()
-	for _, e := range set {
-		if most == 0 {
-			break
-		}
-		if !isRef(e) {
-			continue
-		}
-		refs = append(refs, e.Member)
-		if e.Stamp.Sub(now) <= maxSkew {
-			most--
-		}
-	}
-	return refs
-}
-
-// renewals lengthen the lives of the notes that are in use, in one of a credential's own sets and in the user name's. They keep their order.
-func renewals(known notes, set int, inUse func(index.Entry) bool) (entries []index.Entry) {
-	now := clock.Earliest()
-	for _, set := range [][]index.Entry{known.sets[set], known.sets[set+toNamed]} {
-		for _, e := range set {
-			if age := now.Sub(e.Stamp); e.TTL > 0 && e.TTL-age < noteTTL-renewalAge && inUse(e) {
-				e.Stamp, e.TTL, e.Consistency = e.Stamp.Add(time.Nanosecond), age+noteTTL, index.Async
-				entries = append(entries, e)
+		if u.Ref != c.Repo.Trunk && (u.Old.IsZero() || u.New.IsZero()) {
+			entries = append(entries, cache.Entry{Key: c.ownKey(cache.KindCreated), Member: u.Ref})
+		} else if u.Ref == c.Repo.Trunk {
+			if trunk, err := v.refDB.Trunk(ctx, c.Repo); err == nil && trunk.Exists() && trunk.Tip == u.New {
+				v.Served(c, u.New, trunk.Line.ID, false)
 			}
 		}
 	}
-	return entries
+	v.cache.Post(entries[max(len(entries)-smallRefs, 0):]...)
+	v.countCreated(ctx, v.stateOf(c.Repo), created)
+	v.announceNamespaces(ctx, v.stateOf(c.Repo), created)
 }
 
-// removals are stamped just after what they remove, so that they lose to any later use of the ref.
-func removals(entries []index.Entry) (tombstones []index.Entry) {
-	for _, e := range entries {
-		tombstones = append(tombstones, index.Entry{
-			Key: e.Key, Member: e.Member, Removed: true, Stamp: e.Stamp.Add(time.Nanosecond),
-			TTL: max(clock.Since(e.Stamp), 0) + tombstoneTTL, Consistency: index.UrgentHint,
-		})
+// NoteRefused has the caller's next pushes shown the first of some refs, which one was refused for not having been shown. It returns
+// how many. It fails only if the caller's quota cannot pay, as no push has.
+func (v *Lister) NoteRefused(ctx context.Context, c Caller, refs []string) (noted int, _ error) {
+	most := maxRefused
+	if c.Who.IsShared() {
+		most = sharedRefused
 	}
-	return tombstones
+	refs = refs[:min(len(refs), most)]
+	if err := v.NoteUnmoved(ctx, c, refs); err != nil {
+		return len(refs), err
+	}
+	key, entries := c.refusedKey(clock.Now()), make([]cache.Entry, len(refs))
+	for i, ref := range refs {
+		entries[i] = cache.Entry{Key: key, Member: ref}
+	}
+	v.cache.Put(ctx, entries...)
+	return len(refs), nil
+}
+
+// notes are those of one caller, each kind with the latest first.
+type notes struct {
+	created, refused []string
+	// served has the credential's own first, and none of a ref that the caller's URL hides.
+	served []servedNote
+	// hasCloned says that trunk has been cloned under the user name, and looksShared that its set may have had to forget a commit
+	// on which some clone still stands.
+	hasCloned, looksShared bool
+}
+
+type servedNote struct {
+	commit object.ID
+	line   line.ID
+	// branch is the full name of the ref that was cloned, unless that was trunk.
+	branch string
+}
+
+func (v *Lister) readNotes(ctx context.Context, c Caller) (n notes) {
+	now := clock.Now()
+	sets := v.cache.Get(ctx,
+		c.ownKey(cache.KindServed), c.userKey(cache.KindServed), c.ownKey(cache.KindCreated), c.refusedKey(now), c.refusedKey(now.Add(-retrySpan)))
+	served, byName := sets[0], sets[1]
+	n.created, n.refused = membersOf(sets[2]), membersOf(slices.Concat(sets[3:]...))
+	if c.Who.IsShared() {
+		n.refused = n.refused[:min(len(n.refused), sharedRefused)]
+	}
+	addresses, clones := map[string]bool{}, map[string]int{}
+	for _, e := range byName {
+		if holder, _, isClone := strings.Cut(e.Member, cloneGroup); isClone {
+			clones[holder]++
+			n.hasCloned, n.looksShared = true, n.looksShared || clones[holder] >= sharedClones
+		}
+		addresses[string(e.Value[addressOffset:refOffset])] = true
+	}
+	n.looksShared = n.looksShared || len(addresses) >= sharedAddresses || len(byName) >= maxServedByName
+	if n.looksShared && c.Address != "" {
+		served = slices.Concat(served, v.cache.Get(ctx, c.addressKey())[0])
+	}
+	for _, e := range slices.Concat(served, byName) {
+		_, hex, _ := strings.Cut(e.Member, " ")
+		commit, err := object.ParseID(hex)
+		note := servedNote{commit, line.ID(e.Value), string(e.Value[refOffset:])}
+		if err == nil && (note.branch == "" || !c.Hides(note.branch)) {
+			n.served = append(n.served, note)
+		}
+	}
+	return n
+}
+
+func membersOf(set []cache.Entry) (members []string) {
+	for _, e := range set {
+		members = append(members, e.Member)
+	}
+	return members
 }

@@ -7,14 +7,15 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/namesake"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 // UnreadID is the id with which a push is shown a ref that could not be read. Left out, the ref would pass for absent, and
@@ -30,100 +31,175 @@ type PushListing struct {
 	Haves []object.ID
 }
 
-// shown is what a push is shown beside its URL's refs. Both parts are in name order.
+// shown is what a push is shown beside its URL's scope. Both parts are in name order.
 type shown struct {
 	tips     []refdb.Tip
 	canaries []string
-	// partial means that some shard's refs could not be listed.
-	partial bool
 }
 
 // ForPush returns the advertisement for a push: trunk, the URL's refs, the caller's own, the last that they named, and the listed refs
 // if they are few and the caller may want them.
 func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
-	if c.Branch != "" {
-		return v.branchForPush(ctx, c)
-	}
-	s, seen := v.stateOf(c.Repo), &pushNotes{lister: v, caller: c}
+	reads, cancel := timeouts.WithStretched(ctx, readTimeout)
+	defer cancel()
+	s, p := v.stateOf(c.Repo), &pusher{Caller: c}
 	var got shown
+	var err error
+	if c.Branch == "" && c.Scope != allRefs {
+		if p, err = v.readPusher(reads, c); err == nil {
+			got, err = v.show(reads, s, p)
+		}
+	} else if p.notes = v.readNotes(reads, c); c.Branch != "" {
+		got.tips, err = v.branchForPush(reads, s, c)
+	}
+	if err != nil {
+		return PushListing{}, err
+	}
 	var scope []string
 	if c.Scope != "" {
 		scope = []string{c.Scope}
 	}
-	if c.Scope != allRefs {
-		var err error
-		wasCutOff := v.reachesNoShard()
-		got, seen, err = v.show(ctx, s, c)
-		isCutOff := v.reachesNoShard()
-		if wasCutOff || isCutOff {
-			v.NoteCutOff()
-		}
-		if err == nil && isCutOff {
-			// Shards are done without so that pushes to the others can go on. If there are no others, wait as any read does.
-			_, err = v.refDB.Read(ctx, s.ID, s.Trunk)
-			v.NoteCutOff()
-			if err == nil {
-				got, seen, err = v.show(ctx, s, c)
-			}
-		}
-		// Git would blame a rival for a ref that is unread or left out.
-		for began := time.Now(); err == nil && v.mayReadMoreSoon(got, began) && wait.For(ctx, timeouts.Optional); {
-			got, seen, err = v.show(ctx, s, c)
-		}
-		if err != nil {
-			return PushListing{}, err
-		}
-	}
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, got.tips), scope))
-	return PushListing{Refs: withCanaries(refs, got.canaries), Haves: v.haves(ctx, s, seen, got.tips)}, nil
+	return PushListing{Refs: withCanaries(refs, got.canaries), Haves: v.haves(ctx, s, p.notes, got.tips)}, nil
 }
 
-// NoteCutOff says that this node has reached no shard, until now at least.
-func (v *Lister) NoteCutOff() { v.cutOffSeen.Store(new(time.Now())) }
-
-// wasJustCutOff reports whether a shard that seems down may only be behind a link that has yet to return.
-func (v *Lister) wasJustCutOff() bool {
-	at := v.cutOffSeen.Load()
-	return at != nil && time.Since(*at) < timeouts.ShardCall
+// pusher is what a push's advertisement knows of its caller.
+type pusher struct {
+	Caller
+	notes
+	own owners.Listing
+	// owned is the names in own, in order.
+	owned []string
+	// names are the latest of the caller's, as far as they could be read. recall reads so many.
+	names  []refstore.Name
+	recall func(most int) []refstore.Name
 }
 
-// mayReadMoreSoon reports whether an advertisement has unread refs that are worth waiting for, and time left to do so.
-func (v *Lister) mayReadMoreSoon(got shown, began time.Time) bool {
-	isUnread := func(tip refdb.Tip) bool { return tip.ID == UnreadID }
-	hasTime := time.Since(began) < timeouts.ShardCall
-	if !hasTime || !v.wasJustCutOff() {
-		return false
+// firstNames is how many names a push asks for at first. Seldom are most of those its own refs.
+const firstNames = 4 * recentNames
+
+func (p *pusher) allNames() []refstore.Name {
+	if len(p.names) < firstNames {
+		return p.names
 	}
-	return got.partial || slices.ContainsFunc(got.tips, isUnread)
+	return p.recall(keptNames)
 }
 
-func (v *Lister) reachesNoShard() bool {
-	shards := v.catalog.State().Shards
-	for shard := range shards {
-		if !v.isDown(shard) {
-			return false
+// readPusher reads the caller's own refs, notes and names, all at once.
+func (v *Lister) readPusher(ctx context.Context, c Caller) (_ *pusher, err error) {
+	s, p := v.stateOf(c.Repo), &pusher{Caller: c}
+	p.recall = func(most int) []refstore.Name {
+		found, _ := v.recall(ctx, c, most, most, true)
+		return found.Names
+	}
+	naming := batch.Go(func() ([]refstore.Name, error) { return p.recall(firstNames), nil })
+	noting := batch.Go(func() (notes, error) { return v.readNotes(ctx, c), nil })
+	within := refstore.Intervals{refstore.Below(allRefs)}.Without(refstore.Interval{Start: s.Trunk, End: s.Trunk + "\x00"}) // Trunk has its own rule.
+	if c.Scope != "" {
+		within = within.Without(refstore.Below(c.Scope))
+	}
+	if p.own, err = v.ownRefs(ctx, c, within, true); err != nil {
+		return p, err
+	}
+	p.owned = slices.Sorted(slices.Values(append(refsOf(p.own.Tips), p.own.Unread...)))
+	p.notes, _ = noting.Wait(ctx) // They end with the context.
+	p.names, _ = naming.Wait(ctx)
+	return p, nil
+}
+
+// latestNamed returns, with repeats, the refs that a push is shown for having been refused or named. A name that has become the caller's
+// own takes no place, so a long stack can be pushed in parts. Those of other credentials have places of their own.
+func (p *pusher) latestNamed() []string {
+	credential := p.key().Credential
+	latest := func(names []refstore.Name, isInherited bool) []string {
+		refs := namedRefs(slices.DeleteFunc(slices.Clone(names), func(n refstore.Name) bool {
+			return isInherited == (n.Credential == credential) || contains(p.owned, n.Ref)
+		}))
+		return refs[:min(len(refs), recentNames)]
+	}
+	names := p.names
+	if len(latest(names, false)) < recentNames && len(p.owned) > 0 {
+		names = p.allNames()
+	}
+	return slices.Concat(p.refused, latest(names, false), latest(names, true))
+}
+
+func (v *Lister) show(ctx context.Context, s *repoState, p *pusher) (got shown, err error) {
+	err = errLarge
+	if s.mayChangeListed(p.Caller) && !v.isLarge(ctx, s, sizeTTL) {
+		got, err = v.showSmall(ctx, s, p)
+	}
+	if errors.Is(err, errLarge) {
+		got, err = v.showLarge(ctx, s, p)
+	}
+	// Shards are done without so that pushes to the others can go on. If there are no others, Git would only blame a rival.
+	if shards := v.catalog.State().ShardsInUse(); err == nil && !slices.ContainsFunc(shards, func(id cluster.ShardID) bool { return !v.isDown(id) }) {
+		if slices.ContainsFunc(got.tips, func(tip refdb.Tip) bool { return tip.ID == UnreadID }) {
+			return shown{}, refstore.ErrUnavailable
 		}
 	}
-	return len(shards) > 0
+	return got, err
 }
 
-func (v *Lister) show(ctx context.Context, s *repoState, c Caller) (shown, *pushNotes, error) {
-	seen := &pushNotes{lister: v, caller: c}
-	own, err := v.ownRefsForPush(ctx, seen)
+// showLarge reads trunk and the refs that the caller has named. On few shards it reads the small part of the listing too, so that a
+// push behaves there as on stock Git, unless the caller has no use for that.
+func (v *Lister) showLarge(ctx context.Context, s *repoState, p *pusher) (shown, error) {
+	var refresh *refresh // Its trip overlaps the other reads.
+	if v.wantsListed(s, p) {
+		refresh = v.refreshForPush(s)
+	}
+	named := p.latestNamed()
+	// To read the twins of all of an agent's own refs would be to ask every shard.
+	refs := withTwins(slices.Concat(named, slices.DeleteFunc(slices.Clone(p.owned), s.isAgents)))
+	refs = slices.DeleteFunc(refs, func(ref string) bool { return contains(p.owned, ref) || ref == s.Trunk })
+	// A push that cannot move trunk needs only some of its commits, which may be old, and so does not wait for the shard that everyone reads.
+	if p.Who.MayChange(s.ID, s.Trunk) || len(v.catalog.State().Shards) <= 1 || slices.Contains(named, namesake.Twin(s.Trunk)) {
+		refs = append(refs, s.Trunk)
+	}
+	tips, err := v.tips(ctx, s.ID, refs)
 	if err != nil {
-		return shown{}, nil, err
+		return shown{}, err
 	}
-	if seen.read(ctx).err != nil { // This node may have been cut off until the shards answered.
-		seen = &pushNotes{lister: v, caller: c}
-		seen.read(ctx)
+	twins, err := v.listedTwins(ctx, s, p.Scope)
+	if err != nil {
+		return shown{}, err
 	}
-	if s.mayChangeListed(c) && !v.isLarge(ctx, s, sizeTTL) {
-		if got, err := v.showSmall(ctx, s, c, append(seen.everyRef(), own...)); !errors.Is(err, errLarge) {
-			return got, seen, err
-		}
+	part := v.awaitSmallPart(ctx, refresh)
+	var namespaces []string
+	if s.mayChangeListed(p.Caller) {
+		namespaces = v.otherNamespaces(ctx, s)
 	}
-	got, err := v.showLarge(ctx, s, seen, own)
-	return got, seen, err
+	return shown{
+		tips:     s.showable(slices.Concat(part.tips, twins, tips, p.ownTips()), slices.Concat(named, p.owned)),
+		canaries: s.canaries(p.Caller, namespaces, func(prefix string) bool { return part.covers(prefix) && !s.hidesAny(prefix) }),
+	}, nil
+}
+
+func (p *pusher) ownTips() []refdb.Tip {
+	tips := slices.Clone(p.own.Tips)
+	for _, ref := range p.own.Unread {
+		tips = append(tips, refdb.Tip{Ref: ref, Err: refstore.ErrUnavailable})
+	}
+	return tips
+}
+
+// isAgents reports whether a ref is unlisted, or has the prefix of an agent's tool.
+func (s *repoState) isAgents(ref string) bool {
+	return s.unlisted.Contains(ref) || hasAnyPrefix(ref, cluster.AgentPrefixes)
+}
+
+// wantsListed guesses whether a push may be to a listed ref other than trunk. An agent's is not: it has lately pushed only to
+// agents' refs, or else has yet to push, and has not cloned either. A wrong guess costs one refusal.
+func (v *Lister) wantsListed(s *repoState, p *pusher) bool {
+	first := func(refs []string) []string { return refs[:min(len(refs), recentNames)] }
+	pushed := slices.Concat(first(p.created), first(p.refused), refsOf(p.own.Tips[:min(p.own.Own, recentNames)]))
+	switch {
+	case !s.mayChangeListed(p.Caller):
+		return false
+	case len(pushed) > 0:
+		return slices.ContainsFunc(pushed, func(ref string) bool { return !s.isAgents(ref) })
+	}
+	return len(v.catalog.State().Shards) <= 1 || p.hasCloned
 }
 
 // mayChangeListed reports whether the caller's credential may change some listed ref besides trunk.
@@ -140,10 +216,10 @@ func (s *repoState) mayChangeListed(c Caller) bool {
 	})
 }
 
-// withTwins returns some refs and their twins, in name order. Git resolves a short name against what it is shown, so it must
+// withTwins returns some refs and their twins, in name order. Git resolves a short name against what it is shown, so it should
 // not be shown a branch without the tag of that name, nor the reverse.
 func withTwins(refs []string) []string {
-	both := append(make([]string, 0, 2*len(refs)+1), refs...) // with room for trunk
+	both := slices.Clone(refs)
 	for _, ref := range refs {
 		if twin := namesake.Twin(ref); twin != "" {
 			both = append(both, twin)
@@ -153,18 +229,32 @@ func withTwins(refs []string) []string {
 	return slices.Compact(both)
 }
 
-func contains(sorted []string, ref string) bool {
-	_, found := slices.BinarySearch(sorted, ref)
-	return found
+// listedTwins reads the listed refs whose twins would be in a URL's scope.
+func (v *Lister) listedTwins(ctx context.Context, s *repoState, scope string) (tips []refdb.Tip, _ error) {
+	for own, other := range map[string]string{branches: tags, tags: branches} {
+		if rest, within := strings.CutPrefix(scope, own); within {
+			other += rest
+		} else if scope == "" || !strings.HasPrefix(own, scope) {
+			continue
+		}
+		more, err := v.list(ctx, s.listedRange(other))
+		if err != nil {
+			return nil, err
+		}
+		tips = append(tips, more...)
+	}
+	return tips, nil
 }
 
 // showable is existing, but gives UnreadID to each ref that could not be read, if it is trunk or is expected.
 func (s *repoState) showable(tips []refdb.Tip, expected []string) []refdb.Tip {
+	isSorted := false
 	for i, tip := range tips {
-		if tip.Err == nil {
-			continue
+		if tip.Err != nil && !isSorted {
+			slices.Sort(expected)
+			isSorted = true
 		}
-		if tip.Ref == s.Trunk || contains(expected, tip.Ref) {
+		if tip.Err != nil && (tip.Ref == s.Trunk || contains(expected, tip.Ref)) {
 			unread.Inc()
 			tips[i] = refdb.Tip{Ref: tip.Ref, ID: UnreadID}
 		}
@@ -177,26 +267,16 @@ func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	if c.Branch != "" {
 		return c.branchRefs()
 	}
-	s := v.stateOf(c.Repo)
-	seen := &pushNotes{lister: v, caller: c}
-	own, _, _ := v.ownRefsInReach(ctx, c) // The push will say what it could not find.
-	known := seen.read(ctx)
-	most := smallRefs
+	s, most := v.stateOf(c.Repo), smallRefs
 	if v.lacksAShard() { // The push may wait for that shard once for each line.
 		most = recentNames
 	}
-	mine := refsOf(own.Tips)
-	refs := append(known.namedForPush(mine), mine[:min(len(mine), most)]...)
-	if !v.isLarge(ctx, s, sizeTTL) {
-		refs = append(refs, latest(slices.Concat(known.sets[:namedServed]...), most)...)
-	}
-	refs = append(withTwins(refs), branchesOf(seen.served(ctx))...)
-	var tips []refdb.Tip
+	p, _ := v.readPusher(ctx, c) // The push will say what it could not find.
+	refs := append(p.latestNamed(), refsOf(p.own.Tips[:min(len(p.own.Tips), most)])...)
 	if v.isLarge(ctx, s, sizeTTL) {
-		refs = append(refs, s.Trunk)
-		tips = v.awaitSmallPart(ctx, s, v.refreshForPush(s)).tips
-	} else {
-		tips, _ = v.allTips(ctx, s, true)
+		return slices.Concat(withTwins(refs), branchesOf(p.served), []string{s.Trunk}, refsOf(v.awaitSmallPart(ctx, v.refreshForPush(s)).tips))
 	}
-	return append(refs, refsOf(tips)...)
+	named := namedRefs(p.allNames())
+	all, _ := v.allTips(ctx, s)
+	return slices.Concat(withTwins(append(refs, named[:min(len(named), most)]...)), branchesOf(p.served), refsOf(all))
 }

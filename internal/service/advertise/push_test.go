@@ -23,15 +23,15 @@ import (
 func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
 	inWorld(t, 19, func(w *world) {
 		v, alice, mine := w.gateway(), w.user("alice"), []string{"refs/heads/mine"}
-		if refs, _ := w.forPush(v, alice); len(refs) != 20 || !v.Strict(w.t.Context(), alice, mine) {
+		if refs, _ := w.forPush(v, alice); len(refs) != 20 || !v.VisibilityOf(&alice).Strict(w.t.Context(), mine) {
 			t.Fatalf("a small repository lists %v", refs)
 		}
 		w.create(mine...)
-		w.hint(v, alice, mine...)
+		w.name(v, alice, mine...)
 		w.wantPush(v, alice, "main", "mine")
 		w.wantPush(w.gateway(), alice, "main", "mine")
 		w.wantPush(v, w.user("bob"), "main")
-		if v.Strict(w.t.Context(), alice, mine) {
+		if v.VisibilityOf(&alice).Strict(w.t.Context(), mine) {
 			t.Error("a large repository is strict")
 		}
 		w.Push(mine[0], object.ID{}, nil)
@@ -42,57 +42,37 @@ func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
 	})
 }
 
-func TestPushCostsOneReadOfTheIndexOneQueryForOwnersAndOneReadOfTips(t *testing.T) {
+func TestAPushReadsItsNamesNotesAndOwnRefsOnceAndNoTipAgain(t *testing.T) {
 	inWorld(t, 300, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		w.forPush(v, alice)
-		push := func(u protocol.Update) cost {
-			return w.costOf(func() {
-				w.forPush(v, alice)
-				v.Hint(w.t.Context(), alice, []protocol.Update{u})
-			})
-		}
-		u := protocol.Update{Ref: branches + "mine/0", New: w.commits[0]}
-		if got, want := push(u), (cost{reads: 1, shards: 1, gets: 1, puts: 1, owned: 1}); got != want {
-			t.Errorf("the first push costs %+v, want %+v", got, want)
-		}
-		w.createAs(alice, "mine", 1)
-		u.Old = u.New
-		if got, want := push(u), (cost{reads: 1, shards: 2, gets: 1, owned: 1}); got != want {
-			t.Errorf("the next costs %+v, want %+v", got, want)
+		for _, refs := range []int{0, 50} {
+			w.createMany(alice, "mine", refs)
+			if got, want := w.costOf(func() { w.forPush(v, alice) }), (cost{reads: 1, shards: 1, recalls: 1, gets: 1, owned: 1}); got != want {
+				t.Errorf("with %d refs it costs %+v, want %+v", refs, got, want)
+			}
 		}
 	})
 }
 
-func TestAPusherIsShownItsLatestRefsThoughOthersHaveTakenItsPlaceAsAnOwner(t *testing.T) {
-	inWorld(t, 200, func(w *world) {
-		v, alice := w.gateway(), w.user("alice")
-		for _, ref := range numbered(branches+"others", 0, 200) {
-			w.hint(v, alice, ref)
-			time.Sleep(time.Second)
-		}
-		w.wantPush(v, alice, besideMain(numbered("others", 200-recentNames, 200))...)
-	})
-}
-
-func TestSmallRepositoryShowsAPushItsListedRefsAndTheHinted(t *testing.T) {
+func TestSmallRepositoryShowsAPushItsListedRefsAndTheNamed(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.create("refs/heads/agents/1", "refs/heads/agents/2")
 		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
 		v, alice := w.gateway(), w.user("alice")
-		w.hint(v, alice, "refs/heads/agents/2")
+		w.name(v, alice, "refs/heads/agents/2")
 		w.wantPush(v, alice, "agents/2", "main", "others/0", "others/1")
-		if !v.Strict(w.t.Context(), alice, []string{"refs/heads/others/0"}) || v.Strict(w.t.Context(), alice, []string{"refs/heads/agents/1"}) {
+		if !v.VisibilityOf(&alice).Strict(w.t.Context(), []string{"refs/heads/others/0"}) || v.VisibilityOf(&alice).Strict(w.t.Context(), []string{"refs/heads/agents/1"}) {
 			t.Error("a push must be strict for the refs that everyone is shown, and only for those")
 		}
 	})
 }
 
-func TestADeadShardIsWaitedForOnce(t *testing.T) {
+func TestAPushDoesWithoutADeadShard(t *testing.T) {
 	for _, branches := range []int{2, 30} {
 		inWorld(t, branches, func(w *world) {
 			v, alice := w.gateway(), w.user("alice")
-			w.hint(v, alice, "refs/heads/others/1")
+			w.name(v, alice, "refs/heads/others/1")
 			w.fail(trunk)
 			for _, allowed := range []time.Duration{2 * timeouts.Listing, 0} {
 				start := time.Now()
@@ -105,7 +85,7 @@ func TestADeadShardIsWaitedForOnce(t *testing.T) {
 				}
 			}
 			w.fail("")
-			time.Sleep(timeouts.Listing + probeInterval)
+			time.Sleep(timeouts.Listing)
 			if refs, _ := w.forPush(v, alice); !slices.Contains(refs, "main") {
 				t.Errorf("once it is back, shown %v", refs)
 			}
@@ -136,12 +116,11 @@ func TestASlotThatDoesNotAnswerHidesNoOtherOfItsShard(t *testing.T) {
 			alices = fmt.Sprint("refs/heads/alice-", i)
 		}
 		w.create(alices)
-		v := New(w.Gateway(ownerlessSlot{shardedStore{w.Refs, w}, slotOf(repo, bobs)}, w.Packs).Store, w, w.isDown)
-		w.hint(v, w.user("alice"), alices)
-		w.hint(v, w.user("bob"), bobs)
+		v := w.gatewayOver(ownerlessSlot{shardedStore{w.Refs, w}, slotOf(repo, bobs)})
+		w.name(v, w.user("alice"), alices)
+		w.name(v, w.user("bob"), bobs)
 		w.wantPush(v, w.user("bob"), "main", "others/1?")
 		w.wantPush(v, w.user("alice"), alices[len(branches):], "main")
-		time.Sleep(maxSkip) // The probe ends.
 	})
 }
 
@@ -154,11 +133,11 @@ func (cutOff) Read(_ context.Context, queries ...refstore.Query) []refstore.Resu
 
 func TestANodeThatReachesNoShardShowsAPushNothing(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		v := New(w.Gateway(cutOff{w.Refs}, w.Packs).Store, w, func(cluster.ShardID) bool { return true })
+		v := w.gatewayOver(cutOff{w.Refs})
+		v.isDown = func(cluster.ShardID) bool { return true }
 		if _, err := v.ForPush(w.t.Context(), w.user("alice")); !errors.Is(err, refstore.ErrUnavailable) {
 			t.Errorf("the advertisement ended in %v", err)
 		}
-		time.Sleep(maxSkip) // The probe ends.
 	})
 }
 
@@ -166,7 +145,7 @@ func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
 		w.grow(999)
 		v, alice, on := w.gateway(), w.user("alice"), w.Record(trunk).Line.ID
-		clones := w.commits[300 : 300+servedCells]
+		clones := w.commits[300 : 300+sharedClones]
 		for _, commit := range append([]object.ID{w.commits[298]}, clones...) {
 			time.Sleep(time.Millisecond)
 			w.gateway().Served(alice, commit, on, true)
@@ -208,9 +187,9 @@ func TestASharedCredentialIsNoHotSpot(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		gateways, agent := []*Lister{w.gateway(), w.gateway()}, w.shared("agent")
 		for _, v := range gateways {
-			v.index = distantIndex{w.Index, trip}
+			v.names = distantNames{w.Refs, trip}
 		}
-		w.createMany(agent, "task", 2*sharedOwnRefs)
+		w.createMany(agent, "task", 2*256)
 		w.forPush(gateways[0], agent)
 		const pushes = 1000
 		got := w.costOf(func() {
@@ -218,16 +197,15 @@ func TestASharedCredentialIsNoHotSpot(t *testing.T) {
 			for i := range pushes {
 				all.Go(func() {
 					v := gateways[i%len(gateways)]
-					if shown, _ := w.forPush(v, agent); len(shown) > 1+sharedOwnRefs+recentNames {
+					if shown, _ := w.forPush(v, agent); len(shown) > 1+256+recentNames {
 						t.Errorf("a push is shown %d refs", len(shown))
 					}
-					w.hint(v, agent, fmt.Sprint("refs/heads/new/", i))
 					w.forFetch(v, agent, byName(fmt.Sprint("others/", i%10))...)
 				})
 			}
 			all.Wait()
 		})
-		if writes := len(gateways) * (sharedWriteBurst + sharedWritesPerSecond); got.gets > writes || got.puts > writes {
+		if writes := len(gateways) * (sharedWriteBurst + sharedWritesPerSecond); got.recalls > writes || got.remembers > writes {
 			t.Errorf("%d pushes and fetches at once cost %+v", pushes, got)
 		}
 
@@ -313,30 +291,6 @@ func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
 	})
 }
 
-func TestPushesStopWaitingForAListingThatLacksASlot(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		w.onFewShards()
-		w.create("refs/tags/v1")
-		v, alice := w.gateway(), w.user("alice")
-		w.serve(v, alice, 0, true)
-		w.wantPush(v, alice, "main", "refs/tags/v1")
-
-		w.migrating.Store(true)
-		w.wantPush(v, alice, "main")
-		for range 30 {
-			start := time.Now()
-			w.wantCanaries(v, alice, withUsual("")...)
-			if took := time.Since(start); took > timeouts.Listing {
-				t.Fatalf("a push waited %v", took)
-			}
-			time.Sleep(time.Second)
-		}
-		w.migrating.Store(false)
-		time.Sleep(2 * timeouts.ShardCall)
-		w.wantPush(v, alice, "main", "refs/tags/v1")
-	})
-}
-
 func TestAPushDoesNotWaitForAListingThatIsPastItsCeiling(t *testing.T) {
 	inWorld(t, 19, func(w *world) {
 		w.onFewShards()
@@ -379,13 +333,13 @@ func TestOnlyPrefixesThatAreNotShownInFullHaveCanaries(t *testing.T) {
 	})
 }
 
-func TestAHintedRefIsShownWithItsTwin(t *testing.T) {
+func TestANamedRefIsShownWithItsTwin(t *testing.T) {
 	for _, others := range []int{2, 30} {
 		inWorld(t, others, func(w *world) {
 			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: allRefs}) })
 			w.create("refs/tags/others/1")
 			v, alice := w.gateway(), w.user("alice")
-			w.hint(v, alice, "refs/heads/others/1")
+			w.name(v, alice, "refs/heads/others/1")
 			w.wantPush(v, alice, "main", "others/1", "refs/tags/others/1")
 			w.fail("refs/heads/others/1")
 			w.wantPush(v, alice, "main", "others/1?")
@@ -414,7 +368,7 @@ func TestAnAgentsPushDoesNotReadTheListedRefs(t *testing.T) {
 			if !asksAll(agent) || asksAll(confined) {
 				t.Error("after a clone, a push is to be shown the listed refs only if it may change one")
 			}
-			w.hint(v, agent, "refs/heads/others/1")
+			v.NotePushed(w.t.Context(), agent, []protocol.Update{{Ref: "refs/heads/others/1", New: w.commits[0]}})
 			if asksAll(agent) == large {
 				t.Errorf("beside %d refs, an agent's push asks every shard: %v", others, large)
 			}
@@ -429,10 +383,10 @@ func TestAnAgentsPushDoesNotReadTheListedRefs(t *testing.T) {
 func TestAnAgentIsKnownByItsToolsPrefixThoughThatIsStillListed(t *testing.T) {
 	inWorld(t, 20, func(w *world) {
 		w.onFewShards()
-		w.create("refs/heads/codex/task")
 		v, agent := w.gateway(), w.user("agent")
-		w.hint(v, agent, "refs/heads/codex/task")
-		if got := w.costOf(func() { w.wantPush(v, agent, "codex/task", "main") }); got.refreshes > 0 {
+		w.serve(v, agent, 0, true)
+		w.createAs(agent, "codex", 1)
+		if got := w.costOf(func() { w.wantPush(v, agent, "codex/0", "main") }); got.refreshes > 0 {
 			t.Errorf("its push cost %+v", got)
 		}
 	})
@@ -442,7 +396,7 @@ func TestAPushThatCannotMoveTrunkDoesNotAskItsShard(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, confined := w.gateway(), w.user("confined")
 		confined.Who.Refs = []cluster.Pattern{"refs/heads/others/*", "refs/for/*"}
-		w.hint(v, confined, "refs/heads/others/1")
+		w.name(v, confined, "refs/heads/others/1")
 		w.forPush(v, w.user("another")) // The gateway gets its copy of trunk.
 		w.costOf(func() {
 			if refs, haves := w.forPush(v, confined); !slices.Equal(refs, []string{"others/1"}) || !slices.Contains(haves, w.commits[0]) {
@@ -474,7 +428,7 @@ func TestARefThatOnlyThisNodeCannotReadIsShownAtItsTip(t *testing.T) {
 	for _, others := range []int{2, 30} {
 		inWorld(t, others, func(w *world) {
 			v, alice := w.gateway(), w.user("alice")
-			w.hint(v, alice, "refs/heads/others/0", "refs/heads/others/1")
+			w.name(v, alice, "refs/heads/others/0", "refs/heads/others/1")
 			w.fail("refs/heads/others/1")
 			w.peersReach.Store(true)
 			for range 3 {
@@ -527,51 +481,4 @@ func TestHundredsOfRefusedRefsAreShownToTheNextTry(t *testing.T) {
 			}
 		})
 	}
-}
-
-// healing is the store of a node that reaches no shard while it is cut off.
-type healing struct {
-	refstore.Store
-	isCutOff func() bool
-}
-
-func (s healing) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
-	if s.isCutOff() {
-		return cutOff{}.Read(ctx, queries...)
-	}
-	return s.Store.Read(ctx, queries...)
-}
-
-func TestANodeThatWasJustCutOffWaitsAWhileForItsOtherLinks(t *testing.T) {
-	const ref = "refs/heads/others/1"
-	for late, want := range map[time.Duration]string{2 * time.Second: "others/1", time.Hour: "others/1?"} {
-		inWorld(t, 30, func(w *world) {
-			healed, alice := time.Now().Add(time.Second), w.user("alice")
-			isCutOff := func() bool { return time.Now().Before(healed) }
-			isDown := func(shard cluster.ShardID) bool { return isCutOff() || w.isDown(shard) }
-			v := New(w.Gateway(healing{shardedStore{w.Refs, w}, isCutOff}, w.Packs).Store, w, isDown)
-			w.hint(v, alice, ref)
-			w.fail(ref)
-			if _, err := v.ForPush(w.t.Context(), alice); !errors.Is(err, refstore.ErrUnavailable) {
-				t.Errorf("during the cut, the advertisement ended in %v", err)
-			}
-			time.Sleep(time.Until(healed))
-			lastLink := time.AfterFunc(late, func() { w.fail("") })
-			defer lastLink.Stop()
-			w.wantPush(v, alice, "main", want)
-			if took := time.Since(healed); took > timeouts.ShardCall+timeouts.Listing {
-				t.Errorf("it took %v", took)
-			}
-		})
-	}
-}
-
-func TestANodeThatWasJustCutOffLeavesOutNoRefThatItHasYetToHearOf(t *testing.T) {
-	inWorld(t, 2, func(w *world) {
-		v := w.gateway()
-		w.fail("refs/heads/others/1")
-		v.NoteCutOff()
-		time.AfterFunc(2*time.Second, func() { w.fail("") })
-		w.wantPush(v, w.user("alice"), "main", "others/0", "others/1")
-	})
 }

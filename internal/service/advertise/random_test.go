@@ -11,18 +11,18 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 )
 
-// One user changes tokens, makes and names branches, and has them deleted and made again, through nodes whose index is late or away.
+// One user changes tokens, makes and names branches, and has them deleted and made again, through nodes whose names are late or away.
 func TestAListingHasEveryOwnedAndNamedRefOrFails(t *testing.T) {
 	for seed := range uint64(3) {
 		inWorld(t, 30, func(w *world) {
 			random, gateways := rand.New(rand.NewPCG(seed, 1)), []*Lister{w.gateway(), w.gateway(), w.gateway(), w.gateway()}
-			gateways[0].index, gateways[1].index = distantIndex{w.Index, time.Second}, deadIndex{w.Index}
+			gateways[0].names, gateways[1].names = distantNames{w.Refs, time.Second}, deadNames{}
 			var owned, named []string // latest last
 			token := 0
 			for step := range 300 {
 				v, other := gateways[random.IntN(len(gateways))], fmt.Sprint("others/", random.IntN(30))
 				ann, exists := w.holder("ann", fmt.Sprint("token-", token), auth.Write, ""), w.Record(branches+other).Exists()
-				_, isAway := v.index.(deadIndex)
+				_, isAway := v.names.(deadNames)
 				switch move := random.IntN(20); {
 				case move == 0:
 					token++
@@ -30,7 +30,6 @@ func TestAListingHasEveryOwnedAndNamedRefOrFails(t *testing.T) {
 					w.createAs(ann, fmt.Sprint(step), 50)
 					owned = append(owned, numbered(fmt.Sprint(step), 0, 50)...)
 				case move < 4:
-					time.Sleep(2 * pushSpan)
 					if shown, _ := w.forPush(v, ann); slices.ContainsFunc(owned, func(ref string) bool { return !contains(shown, ref) }) {
 						w.t.Fatalf("seed %d, step %d: a push is shown only %v", seed, step, shown)
 					}

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // A note says where a commit was when it was served. Since then its ref may have been forced, renamed, recovered or
@@ -17,7 +18,7 @@ const (
 	// lookUpTimeout bounds the lookups of one advertisement, which does without the commits that are left.
 	lookUpTimeout = 2 * time.Second
 	// maxBranchesRead bounds the records that one advertisement reads for them, and maxPlaces the lookups that a node remembers (I7).
-	maxBranchesRead = 4 * branchCells
+	maxBranchesRead = 16
 	maxPlaces       = 1 << 15
 )
 
@@ -60,7 +61,9 @@ func (v *Lister) stillReached(ctx context.Context, s *repoState, trunk *refdb.Re
 		}
 	}
 	lookIn(trunk, func(n servedNote) bool { return n.branch == "" })
-	refs := slices.DeleteFunc(branchesOf(notes), func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), s.ID, ref)) })
+	refs := slices.DeleteFunc(branchesOf(notes), func(ref string) bool {
+		return v.isDown(v.catalog.State().Owners[refstore.Key{Repo: s.ID, Name: ref}.Slot()])
+	})
 	if len(refs) > 0 {
 		records, _ := v.refDB.ReadAll(ctx, s.ID, refs) // A branch that is not read vouches for nothing.
 		for i, record := range records {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -13,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/batch"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -38,8 +36,6 @@ func incomplete(cause error) error { return fmt.Errorf("%w: %w", ErrIncomplete, 
 // (I4). All who arrive while one refresh is under way share the next.
 type refresher struct {
 	refreshes batch.Shared[refreshed]
-	// failing says that the last refresh failed though no shard was down, as one does while a slot has no owner.
-	failing atomic.Bool
 
 	// The rest belongs to the refresh under way. If listing is nil the next one must scan.
 	listing    *listing
@@ -61,9 +57,9 @@ func (v *Lister) refresh(s *repoState) *refresh {
 		refreshes.Inc()
 		began := clock.Now()
 		err := v.catchUp(s)
-		r.failing.Store(errors.Is(err, ErrIncomplete) && !v.lacksAShard())
-		if errors.Is(err, ErrTooMany) {
-			s.tooLong.Store(true)
+		if err == nil || errors.Is(err, ErrTooMany) {
+			s.tooLong.Store(err != nil)
+			s.lacksSmallPart.Store(err != nil || r.listing.smallPrefix() == "")
 		}
 		if err != nil {
 			return refreshed{}, err
@@ -73,21 +69,11 @@ func (v *Lister) refresh(s *repoState) *refresh {
 	})
 }
 
-// waitIfUseful is wait for a push, which can do without a refresh. It outwaits a shard that is only slow. It gives up
-// on one that is down, and soon on a refresh that follows a failure.
-func (v *Lister) waitIfUseful(ctx context.Context, s *repoState, f *refresh) (*listing, error) {
-	if v.lacksAShard() {
-		return nil, incomplete(refstore.ErrUnavailable)
-	}
-	var stop context.CancelFunc
-	if s.refresher.failing.Load() {
-		ctx, stop = context.WithTimeout(ctx, timeouts.Optional)
-	} else {
-		ctx, stop = whileUp(ctx, func() bool { return v.lacksAShard() || s.refresher.failing.Load() })
-	}
+// waitWhileUp is for a request that can do without a refresh. It outwaits a shard that is only slow.
+func (v *Lister) waitWhileUp(ctx context.Context, f *refresh) (refreshed, error) {
+	up, stop := v.whileUp(ctx)
 	defer stop()
-	listed, err := f.Wait(ctx)
-	return listed.listing, err
+	return f.Wait(up)
 }
 
 // catchUp brings the copy up to date by its changes, or else makes it afresh.
@@ -123,14 +109,13 @@ func (v *Lister) scan(ctx context.Context, s *repoState) error {
 	if err != nil {
 		return incomplete(err)
 	}
-	var tips []refdb.Tip
-	for tip, err := range v.refDB.List(ctx, s.listedRange(allRefs)) {
-		if err != nil {
-			return incomplete(err)
-		}
-		if tips = append(tips, tip); len(tips) > s.ceiling {
-			return r.overflow()
-		}
+	listed := s.listedRange(allRefs)
+	listed.Limit = s.ceiling + 1
+	tips, err := v.list(ctx, listed)
+	if err != nil {
+		return incomplete(err)
+	} else if len(tips) > s.ceiling {
+		return r.overflow()
 	}
 	r.listing, r.checkpoint = newListing(s.policy, tips), checkpoint
 	return nil

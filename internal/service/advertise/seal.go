@@ -2,7 +2,7 @@ package advertise
 
 import (
 	"cmp"
-	"log/slog"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/limit"
-	"coppice.dev/coppice/internal/support/panics"
 )
 
 // sealAfter is how long a node sees a seal broken, or a notice open, before it renews the seal.
@@ -79,7 +78,7 @@ func (v *Lister) keptUnder(t *sealedTags, seal *refdb.Record) tagCopy {
 		t.closed, t.openSince = closed, time.Now()
 	case time.Since(t.openSince) > sealAfter:
 		t.openSince = time.Now()
-		panics.Go(func() { v.seal(seal) })
+		inBackground(func(ctx context.Context) error { return v.refDB.Seal(ctx, seal) })
 	}
 	if t.kept.seen < v.refDB.Recovered() {
 		t.kept = tagCopy{}
@@ -92,13 +91,5 @@ func (t *sealedTags) keep(c tagCopy) {
 	defer t.mu.Unlock()
 	if c.notice >= t.kept.notice {
 		t.kept = c
-	}
-}
-
-func (v *Lister) seal(broken *refdb.Record) {
-	ctx, cancel := detached(readTimeout)
-	defer cancel()
-	if err := v.refDB.Seal(ctx, broken); err != nil {
-		slog.Debug("the tags were not sealed, and will be later", "error", err)
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// A push's advertisement has bounds of its own, since every push waits for it. It is made from every ref
-// only while the whole repository is small. Past that, see large.go.
+// Every push waits for its advertisement, so that has bounds of its own. It is made from every ref only while the whole repository
+// is *small*. Past that, it has at most a small part of the listing.
 const (
 	smallRefs = 1000
 	// sizeTTL is how often a repository is measured, if no advertisement has done so.
@@ -23,67 +23,49 @@ const (
 	shardsPerTTL = 8
 	// strictTTL is how recently a repository must have been small for a push to be held to that.
 	strictTTL = time.Second
+	// A refresh asks every shard, which a push may do only in a cluster of fewNodes.
+	fewNodes = 48
+	// fewOtherRefs bounds the notes and the like that come with the branches or the tags.
+	fewOtherRefs = 32
 )
 
-// errLarge means that a repository has more refs than a push is shown.
-var errLarge = errors.New("the repository is large")
+var errLarge = errors.New("the repository has more refs than a push is shown")
 
 // showSmall reads every ref, and shows the listed ones and the caller's. A name costs no read here, so even the oldest counts.
-func (v *Lister) showSmall(ctx context.Context, s *repoState, c Caller, callers []string) (shown, error) {
-	all, err := v.allTips(ctx, s, true)
+func (v *Lister) showSmall(ctx context.Context, s *repoState, p *pusher) (got shown, _ error) {
+	all, err := v.allTips(ctx, s)
 	partial := errors.Is(err, refstore.ErrPartial)
 	if err != nil && !partial {
 		return shown{}, err
 	}
-	got := shown{partial: partial}
+	callers := slices.Concat(p.owned, p.refused)
+	if partial || slices.ContainsFunc(all, func(tip refdb.Tip) bool { return s.unlisted.Contains(tip.Ref) }) {
+		callers = append(callers, namedRefs(p.allNames())...)
+	}
 	var hidden []string
 	wanted := withTwins(callers)
 	for _, tip := range all {
 		if !s.unlisted.Contains(tip.Ref) || contains(wanted, tip.Ref) {
 			got.tips = append(got.tips, tip)
-		} else if !c.Lists(tip.Ref) {
+		} else if !p.Lists(tip.Ref) {
 			hidden = append(hidden, tip.Ref)
 		}
 	}
-	unshown := hidden
-	if partial {
-		unshown = append(refsOf(all), refsOf(s.lastSmall())...)
-	}
-	got.canaries = s.canaries(c, namespacesOf(unshown), func(prefix string) bool {
-		at, _ := slices.BinarySearch(hidden, prefix)
-		hides := at < len(hidden) && strings.HasPrefix(hidden[at], prefix)
-		return !partial && !hides
-	})
 	if !partial {
+		got.canaries = s.canaries(p.Caller, namespacesOf(hidden), func(prefix string) bool {
+			at, _ := slices.BinarySearch(hidden, prefix)
+			return at == len(hidden) || !strings.HasPrefix(hidden[at], prefix)
+		})
 		return got, nil
 	}
-	missing := func(ref string) bool {
-		_, found := search(all, ref)
-		return !found
-	}
-	expected := slices.Concat(callers, slices.DeleteFunc(refsOf(s.lastSmall()), s.unlisted.Contains))
-	slices.Sort(expected)
-	more, err := v.readMissing(ctx, s, s.withTrunk(withTwins(expected)), missing)
+	// The shards that were left out may have been only slow.
+	before := refsOf(s.lastSmall())
+	got.canaries = s.canaries(p.Caller, namespacesOf(append(refsOf(all), before...)), func(string) bool { return false })
+	expected := slices.Concat(callers, slices.DeleteFunc(before, s.unlisted.Contains))
+	missing := slices.DeleteFunc(append(withTwins(expected), s.Trunk), func(ref string) bool { _, found := search(all, ref); return found })
+	more, err := v.tips(ctx, s.ID, missing)
 	got.tips = s.showable(append(got.tips, more...), expected)
 	return got, err
-}
-
-// readMissing reads those of some refs that a partial listing lacks, since their shards may have been only slow.
-func (v *Lister) readMissing(ctx context.Context, s *repoState, refs []string, missing func(string) bool) ([]refdb.Tip, error) {
-	var down []refdb.Tip
-	var slow []string
-	for _, ref := range refs {
-		switch {
-		case !missing(ref):
-		case v.isDown(shardOf(v.catalog.State(), s.ID, ref)):
-			down = append(down, refdb.Tip{Ref: ref, Err: refstore.ErrUnavailable})
-		default:
-			slow = append(slow, ref)
-		}
-	}
-	v.askPeers(ctx, s.ID, down)
-	tips, err := v.tips(ctx, s.ID, slow)
-	return append(tips, down...), err
 }
 
 // lastSmall returns every ref, as this node last read them all.
@@ -94,38 +76,24 @@ func (s *repoState) lastSmall() []refdb.Tip {
 	return nil
 }
 
-// allTips reads every ref of a repository that is thought to be small. Callers share them. If it may be partial it leaves
-// out the refs of slow shards, unless the cluster has no others, and returns the rest with refstore.ErrPartial.
-func (v *Lister) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
-	ctx, cancel := timeouts.WithStretched(ctx, readTimeout)
-	defer cancel()
-	partial = partial && len(v.catalog.State().Shards) > 1
-	most := min(smallRefs, s.Listing.Limit)
-	tips := make([]refdb.Tip, 0, len(s.lastSmall())+1)
-	all := refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial, Cached: true}
-	var short error
-	for tip, err := range v.refDB.List(ctx, all) {
-		switch {
-		case errors.Is(err, refstore.ErrPartial):
-			short = err
-		case err != nil:
-			return nil, fmt.Errorf("listing refs: %w", err)
-		default:
-			tips = append(tips, tip)
-		}
-	}
-	if len(tips) > most {
+// allTips reads every ref of a repository that is thought to be small. Callers share them. It leaves out the refs of slow shards,
+// unless the cluster has no others, and returns the rest with refstore.ErrPartial.
+func (v *Lister) allTips(ctx context.Context, s *repoState) ([]refdb.Tip, error) {
+	most, partial := min(smallRefs, s.Listing.Limit), len(v.catalog.State().Shards) > 1
+	tips, err := v.list(ctx, refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial, Cached: true})
+	switch {
+	case len(tips) > most:
 		s.large.set(true)
 		return nil, errLarge
-	}
-	// The refs of some shards can show a repository to be large, but never to have become small.
-	if !partial || !s.large.cached() {
+	case err == nil:
 		s.large.set(false)
-	}
-	if short == nil {
 		s.small.Store(&tips)
+	case !errors.Is(err, refstore.ErrPartial):
+		return nil, fmt.Errorf("listing refs: %w", err)
+	default: // The refs of some shards can show a repository to be large, but never to have become small.
+		s.large.set(s.large.cached())
 	}
-	return tips, short
+	return tips, err
 }
 
 // slowed lengthens the interval of a question to every shard, where those are many.
@@ -138,23 +106,79 @@ func (v *Lister) isLarge(ctx context.Context, s *repoState, ttl time.Duration) b
 		ttl = v.slowed(ttl)
 	}
 	return s.large.get(ctx, ttl, func(ctx context.Context, wasLarge bool) (bool, error) {
-		_, err := v.allTips(ctx, s, !wasLarge)
-		if large := errors.Is(err, errLarge); large || errors.Is(err, refstore.ErrPartial) {
-			return large, nil
-		}
-		return false, err
+		_, err := v.allTips(ctx, s) // It sets the value, if it can tell.
+		return wasLarge, err
 	})
 }
 
-// Strict reports whether the caller was shown every ref that they are pushing to, so that a zero old
-// id can only mean "create".
-func (v *Lister) Strict(ctx context.Context, c Caller, refs []string) bool {
-	if !slices.ContainsFunc(refs, func(ref string) bool { return !c.Lists(ref) }) {
-		return true
+// smallPart is the listed refs with a prefix, if they are few enough to show to a push: all of them, or else the
+// branches, or else the tags. Their listed twins come too, and so do the other usual namespaces that have very few refs.
+// If there is no such part, the prefix is empty.
+type smallPart struct {
+	prefix string
+	others []string
+	tips   []refdb.Tip
+}
+
+func (p smallPart) covers(prefix string) bool {
+	return p.prefix != "" && strings.HasPrefix(prefix, p.prefix) || hasAnyPrefix(prefix, p.others)
+}
+
+func (l *listing) smallPrefix() string {
+	for _, prefix := range []string{allRefs, branches, tags} {
+		refs := 0
+		if !slices.ContainsFunc(l.chunksOf(prefix), func(c *chunk) bool { refs += len(c.tips); return refs > smallRefs }) {
+			return prefix
+		}
 	}
-	s := v.stateOf(c.Repo)
-	if !s.mayChangeListed(c) || slices.ContainsFunc(refs, s.unlisted.Contains) {
-		return false
+	return ""
+}
+
+func (l *listing) findSmallPart() (part smallPart) {
+	if part.prefix = l.smallPrefix(); part.prefix == "" {
+		return part
 	}
-	return !s.large.cached() && !v.isLarge(ctx, s, strictTTL)
+	if part.tips = l.below(part.prefix, smallRefs); part.prefix == allRefs {
+		return part
+	}
+	for _, tip := range part.tips {
+		if twin := l.tip(namesake.Twin(tip.Ref)); exists(twin) {
+			part.tips = append(part.tips, twin)
+		}
+	}
+	room := fewOtherRefs
+	for _, namespace := range usualNamespaces {
+		if tips := l.below(namespace, room); namespace != branches && namespace != tags && len(tips) <= room {
+			part.others, part.tips, room = append(part.others, namespace), append(part.tips, tips...), room-len(tips)
+		}
+	}
+	return part
+}
+
+func (v *Lister) hasFewShards() bool { return len(v.catalog.State().Nodes) <= fewNodes }
+
+// refreshForPush returns the next refresh of the listing, or nil if a push is not to wait for one. It never waits for a listing
+// that was last seen to have nothing for it.
+func (v *Lister) refreshForPush(s *repoState) *refresh {
+	if !v.hasFewShards() || v.lacksAShard() {
+		return nil
+	}
+	if s.lacksSmallPart.Load() {
+		s.recheck.Do(func() { v.refresh(s) })
+		return nil
+	}
+	return v.refresh(s)
+}
+
+// awaitSmallPart returns the small part of the listing that a refresh makes, if every shard answers it. Callers share its tips.
+func (v *Lister) awaitSmallPart(ctx context.Context, f *refresh) smallPart {
+	if f == nil {
+		return smallPart{}
+	}
+	listed, err := v.waitWhileUp(ctx, f)
+	if err != nil {
+		return smallPart{}
+	}
+	listed.small.once.Do(func() { listed.small.part = listed.findSmallPart() })
+	return listed.small.part
 }

@@ -6,29 +6,20 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // HEAD is always trunk. So when the branch that stands in for trunk is deleted, another must become trunk. A credential that is
-// limited to some refs may not choose that one, and a ref's record does not say whether its pusher was so limited. The index
-// therefore keeps the candidates: the latest listed branches that other credentials have created. If it loses them, the next push supplies one.
-
-// These name sets in the index.
+// limited to some refs may not choose that one, and a ref's record does not say whether its pusher was so limited. So the candidates
+// are kept, as the names of a user that cannot exist: the latest listed branches that other credentials have created.
 const (
 	standInCandidates = "\nstand-ins"
 	// deletedStandIns has each one's name and last tip, which tell a restore from a new branch of the same name.
 	deletedStandIns = "\ndeleted stand-ins"
+	maxStandIns     = 32
 )
-
-// maxStandIns is how many of a set are read.
-const maxStandIns = 32
-
-func standInKey(c Caller, set string) index.Key {
-	return index.Key{Kind: index.KindHint, Repo: c.Repo.ID, Name: set + index.TagEnd}
-}
 
 func refAt(ref string, tip object.ID) string { return ref + " " + tip.String() }
 
@@ -40,57 +31,44 @@ func (v *Lister) ofListedBranches(c Caller, updates []protocol.Update) []protoco
 	})
 }
 
-// NoteStandIns is told of every update to a repository whose trunk no one has chosen.
+// NoteStandIns is told of every update to a repository whose trunk no one has chosen. No request fails for that.
 func (v *Lister) NoteStandIns(ctx context.Context, c Caller, updates []protocol.Update) {
-	var notes []index.Entry
-	note := func(set, member string, removed bool) {
-		notes = append(notes, index.Entry{Key: standInKey(c, set), Member: member, Removed: removed, Stamp: clock.Now(), Consistency: index.UrgentHint})
-	}
-	var created int
+	var created, unfit []string
 	for _, u := range v.ofListedBranches(c, updates) {
 		switch {
 		case u.New.IsZero():
-			note(standInCandidates, u.Ref, true)
-			if u.Ref == c.Repo.Trunk {
-				note(deletedStandIns, refAt(u.Ref, u.Old), false)
+			if unfit = append(unfit, u.Ref); u.Ref == c.Repo.Trunk {
+				_ = v.keepLatest(ctx, refstore.Caller{Repo: c.Repo.ID, User: deletedStandIns}, []string{refAt(u.Ref, u.Old)}, maxStandIns)
 			}
 		case !u.Old.IsZero():
-		case len(c.Who.Refs) > 0:
-			if c.Repo.HasStandIn() {
-				note(standInCandidates, u.Ref, true) // A candidate of this name may have expired.
-			}
-		case created < maxStandIns:
-			note(standInCandidates, u.Ref, false)
-			created++
+		case len(c.Who.Refs) == 0:
+			created = append(created, u.Ref)
+		case c.Repo.HasStandIn():
+			unfit = append(unfit, u.Ref) // A candidate of this name may have expired.
 		}
 	}
-	if len(notes) > 0 {
-		_ = v.index.Put(ctx, notes...) // No request fails for a hint.
+	if len(unfit) > 0 {
+		noted := v.notedStandIns(ctx, c.Repo, standInCandidates, maxNames)
+		_ = v.names.Forget(ctx, slices.DeleteFunc(noted, func(n refstore.Name) bool { return !slices.Contains(unfit, n.Ref) }))
+	}
+	v.addStandIns(ctx, c.Repo, created)
+}
+
+func (v *Lister) addStandIns(ctx context.Context, repo *cluster.Repo, refs []string) {
+	if len(refs) > 0 {
+		_ = v.keepLatest(ctx, refstore.Caller{Repo: repo.ID, User: standInCandidates}, refs[:min(len(refs), maxStandIns)], maxStandIns)
 	}
 }
 
-// notedStandIns returns as much of a set as can be read.
-func (v *Lister) notedStandIns(ctx context.Context, c Caller, set string) (members []string) {
-	noted, _ := v.index.GetTagged(ctx, index.FromAll, maxStandIns, standInKey(c, set))
-	for _, e := range noted {
-		members = append(members, e.Member)
-	}
-	return members
+// notedStandIns returns the latest of a set, if that can be read.
+func (v *Lister) notedStandIns(ctx context.Context, repo *cluster.Repo, set string, most int) []refstore.Name {
+	found, _ := v.names.Recall(ctx, refstore.NameQuery{Caller: refstore.Caller{Repo: repo.ID, User: set}, Own: most, Partial: true})
+	return found.Names
 }
 
-// StandIns returns the candidates, for a backup.
-func (v *Lister) StandIns(ctx context.Context, repo *cluster.Repo) []string {
-	return v.notedStandIns(ctx, Caller{Repo: repo}, standInCandidates)
-}
-
-// RestoreStandIns makes candidates of those that a backup has saved.
+// RestoreStandIns makes candidates of those that a backup from before format 5 has saved. Later ones have them among their names.
 func (v *Lister) RestoreStandIns(ctx context.Context, repo *cluster.Repo) {
-	var notes []index.Entry
-	for _, branch := range repo.SavedStandIns {
-		key := standInKey(Caller{Repo: repo}, standInCandidates)
-		notes = append(notes, index.Entry{Key: key, Member: branch, Stamp: clock.Now(), Consistency: index.UrgentHint})
-	}
-	_ = v.index.Put(ctx, notes...) // No request fails for a hint.
+	v.addStandIns(ctx, repo, repo.SavedStandIns)
 }
 
 // NextStandIn is told of a caller's updates to a repository whose trunk only stands in. It returns the branch that should do so
@@ -104,7 +82,7 @@ func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.U
 		case u.New.IsZero():
 			deletesTrunk = deletesTrunk || u.Ref == c.Repo.Trunk
 		case len(c.Who.Refs) > 0:
-		case remakesFormer && slices.Contains(v.notedStandIns(ctx, c, deletedStandIns), refAt(u.Ref, u.New)):
+		case remakesFormer && hasName(v.notedStandIns(ctx, c.Repo, deletedStandIns, maxStandIns), refAt(u.Ref, u.New)):
 			return u.Ref
 		case len(candidates) < maxStandIns:
 			candidates = append(candidates, u.Ref)
@@ -118,7 +96,7 @@ func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.U
 		return ""
 	}
 	if len(candidates) == 0 {
-		candidates = v.notedStandIns(ctx, c, standInCandidates) // Any of them will do.
+		candidates = namedRefs(v.notedStandIns(ctx, c.Repo, standInCandidates, maxStandIns)) // Any of them will do.
 	}
 	tips, _ := v.tips(ctx, s.ID, slices.DeleteFunc(candidates, s.unlisted.Contains)) // So will any that can be read.
 	if tips = existing(tips); len(tips) > 0 {

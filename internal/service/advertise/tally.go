@@ -6,16 +6,10 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/panics"
 )
-
-// A tally reads the records of a listing that is over its limit, to learn who pushed them (brim.go) and under
-// which prefix (crowd.go). It changes nothing: only an administrator unlists a prefix.
 
 const (
 	// tallyTimeout allows for reading as many records as the highest ceiling.
@@ -26,145 +20,101 @@ const (
 	recountShare = 100
 )
 
-// tallies paces one node's tallies under one policy, and keeps the last.
-type tallies struct {
-	mu sync.Mutex
-	// running is closed when the tally under way ends. It is urgent if the last one is far out of date.
-	running chan struct{}
-	urgent  bool
-	// refs is the length of the listing at the last tally, and rested is when another may follow it.
-	refs   int
-	rested time.Time
-	tally
-}
-
+// A tally is what the records of a listing that is over its limit say: who last pushed them (limit.go), and under which prefix
+// (crowd.go). It changes nothing, since only an administrator unlists a prefix.
 type tally struct {
-	// byPusher counts each credential's listed refs.
-	byPusher map[string]int
-	// crowd is the prefix of the largest crowd, if there is one.
+	*counts
+	// refs is the length of the listing, and crowd the prefix of its largest crowd, if it has one.
+	refs  int
 	crowd string
-}
-
-func (t *tallies) largestCrowd() string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.crowd
+	// rested is when another tally may follow.
+	rested time.Time
 }
 
 // lengthOf returns the length of the listing by the result of a refresh, if that tells. One that is too long to keep
 // counts as one past the ceiling.
-func (s *repoState) lengthOf(l *listing, err error) (refs int, known bool) {
+func (s *repoState) lengthOf(l refreshed, err error) (refs int, known bool) {
 	if err == nil {
 		return l.refs, true
 	}
 	return s.ceiling + 1, errors.Is(err, ErrTooMany)
 }
 
-// awaitTally has a listing of so many refs tallied if it is over its limit. It waits only for an urgent tally.
-func (v *Lister) awaitTally(ctx context.Context, s *repoState, refs int) {
-	if refs <= s.Listing.Limit {
-		return
+// tallyOf returns the last tally of a listing of so many refs, and starts another if one is due. It may wait for that if the last is
+// far out of date.
+func (v *Lister) tallyOf(ctx context.Context, s *repoState, refs int, mayWait bool) *tally {
+	last := s.tally.Load()
+	hasGrown := last.refs == 0 || refs >= last.refs+s.Listing.CrowdRefs()
+	hasChanged := refs != last.refs || refs > s.ceiling
+	if isDue := hasGrown || hasChanged && time.Now().After(last.rested); refs <= s.Listing.Limit || !isDue {
+		return last
 	}
-	if done := v.startTally(s, refs); done != nil {
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	s.count(ctx, "tally", mayWait && hasGrown, func(ctx context.Context) {
+		began := time.Now()
+		next, names, err := v.scanPushers(ctx, s, time.Time{}, false)
+		if next.refs, next.crowd = refs, s.crowdAmong(names); err != nil {
+			next = &tally{counts: last.counts, refs: refs + 1, crowd: last.crowd} // The same listing deserves another try.
+		}
+		next.rested = time.Now().Add(tallyRestFactor * time.Since(began))
+		s.tally.Store(next)
+		if hasGrown {
+			slog.Warn("a listing is over its limit; unlist a prefix, or raise the limit, with `coppice policy config`",
+				"repo", s.Name, "refs", refs, "limit", s.Listing.Limit, "crowd", next.crowd, "err", err)
+		}
+	})
+	return s.tally.Load()
+}
+
+// count starts some work in the background, unless the like is under way, and may wait a while for that.
+func (s *repoState) count(ctx context.Context, kind string, waits bool, work func(context.Context)) {
+	done := s.counting.DoChan(kind, func() (any, error) {
+		ctx, cancel := detached(tallyTimeout)
 		defer cancel()
+		return nil, panics.Guard(func() error { work(ctx); return nil })
+	})
+	if waits {
 		select {
 		case <-done:
+		case <-time.After(readTimeout):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// startTally returns the end of a tally that is worth waiting for, or nil.
-func (v *Lister) startTally(s *repoState, refs int) <-chan struct{} {
-	t := &s.tallies
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	grown := t.refs == 0 || refs >= t.refs+s.Listing.CrowdRefs()
-	changed := refs != t.refs || refs > s.ceiling
-	isDue := grown || changed && time.Now().After(t.rested)
-	if t.running == nil && isDue {
-		t.running, t.urgent, t.refs = make(chan struct{}), grown, refs
-		go v.runTally(s)
-	}
-	if t.urgent || grown {
-		return t.running
-	}
-	return nil
-}
-
-func (v *Lister) runTally(s *repoState) {
-	ctx, cancel := detached(tallyTimeout)
-	defer cancel()
-	began, found := time.Now(), tally{byPusher: map[string]int{}}
-	err := panics.Guard(func() error { return v.takeTally(ctx, s, &found) })
-	t := &s.tallies
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err == nil {
-		t.tally = found
-	} else {
-		t.refs++ // The same listing deserves another try.
-	}
-	if t.urgent {
-		slog.Warn("a listing is over its limit; unlist a prefix, or raise the limit, with `coppice policy config`",
-			"repo", s.Name, "refs", t.refs, "limit", s.Listing.Limit, "crowd", found.crowd, "err", err)
-	}
-	close(t.running)
-	t.running, t.rested = nil, time.Now().Add(tallyRestFactor*time.Since(began))
-}
-
-func (v *Lister) takeTally(ctx context.Context, s *repoState, found *tally) error {
-	var names []string
-	for record, err := range v.refDB.Records(ctx, s.listedRange(allRefs)) {
+// scanPushers counts the listed refs that were last pushed since a time, and names them. It returns what it has with any error.
+func (v *Lister) scanPushers(ctx context.Context, s *repoState, since time.Time, partial bool) (_ *tally, names []string, _ error) {
+	found, listed := &tally{counts: &counts{by: map[string]int{}}}, s.listedRange(allRefs)
+	listed.Partial, listed.Limit = partial, s.ceiling+1
+	for record, err := range v.refDB.Records(ctx, listed) {
 		if err != nil {
-			return err
+			return found, nil, err
 		}
-		found.byPusher[credentialOf(record)]++
-		if names = append(names, record.Key.Name); len(names) > s.ceiling {
-			break
+		if credential, _, _ := strings.Cut(record.Pusher, ":"); !record.Time.Before(since) {
+			found.refs++
+			found.by[credential]++
+			names = append(names, record.Key.Name)
 		}
 	}
-	found.crowd = s.crowdAmong(names)
-	return nil
+	return found, names, nil
 }
 
-func credentialOf(record *refdb.Record) string {
-	name, _, _ := strings.Cut(record.Pusher, ":")
-	return name
-}
-
-// listedCreations counts the updates that make a listed ref.
-func (s *repoState) listedCreations(updates []protocol.Update) int {
-	return len(slices.DeleteFunc(slices.Clone(updates), func(u protocol.Update) bool {
-		return !u.Old.IsZero() || s.unlisted.Contains(u.Ref)
-	}))
-}
-
-// created counts the listed refs that a push made, so that a crowd is reported as it forms, whether or
+// countCreated counts the listed refs that a push made, so that a crowd is reported as it forms, whether or
 // not anyone fetches. Only a push of many refs waits for that.
-func (v *Lister) created(ctx context.Context, s *repoState, updates []protocol.Update) {
-	n := int64(s.listedCreations(updates))
-	if n == 0 {
-		return
-	}
+func (v *Lister) countCreated(ctx context.Context, s *repoState, created []string) {
+	n := int64(len(slices.DeleteFunc(slices.Clone(created), s.unlisted.Contains)))
 	limit, known, uncounted := int64(s.Listing.Limit), s.listedRefs.Load(), s.uncounted.Add(n)
 	crossed := known <= limit && known+uncounted > limit
-	if !crossed && uncounted < limit/recountShare {
+	if n == 0 || !crossed && uncounted < limit/recountShare {
 		return
 	}
 	s.uncounted.Add(-uncounted)
-	recount := func(ctx context.Context) {
-		l, err := v.refresh(s).Wait(ctx)
-		if refs, known := s.lengthOf(l.listing, err); known {
-			v.awaitTally(ctx, s, refs)
+	recount := inBackground(func(ctx context.Context) error {
+		if refs, known := s.lengthOf(v.refresh(s).Wait(ctx)); known {
+			v.tallyOf(ctx, s, refs, true)
 		}
-	}
+		return nil
+	})
 	if n > 1 && n >= limit/recountShare {
-		recount(ctx)
-	} else {
-		panics.Go(func() {
-			recount(context.WithoutCancel(ctx))
-		})
+		_, _ = recount.Wait(ctx) // The push has been made.
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -30,14 +30,15 @@ var CanaryID = object.SHA1.ID([]byte(canaryName))
 // hasUsed reports whether a prefix is the whole name of a ref that the caller has pushed or named, and so may be their upstream.
 // If that cannot be told, the prefix passes for a glob, which only lists more.
 func (v *Lister) hasUsed(ctx context.Context, c Caller, prefix string) bool {
-	if slices.Contains(v.read(ctx, c, index.FromQuorum).everyRef(), prefix) {
+	if slices.Contains(membersOf(v.cache.Get(ctx, c.ownKey(cache.KindCreated))[0]), prefix) {
 		return true
 	}
-	if !c.Who.IsShared() { // Only that has no hints.
-		return false
-	}
 	r, err := v.refDB.Read(ctx, c.Repo.ID, prefix)
-	return err == nil && owners.Has(r, owners.Caller(c.Who))
+	if err == nil && slices.ContainsFunc(owners.Of(r), func(o refdb.Owner) bool { return o.Person == c.Who.Person() }) {
+		return true
+	}
+	found, _ := v.recall(ctx, c, maxNames, maxNames, true)
+	return hasName(found.Names, prefix)
 }
 
 // isCrowded reports whether more refs begin with a prefix than a narrow glob matches.
@@ -50,13 +51,16 @@ func (v *Lister) isCrowded(ctx context.Context, s *repoState, prefix string) boo
 func (v *Lister) belowUpstream(
 	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
 ) (tips []refdb.Tip, err error) {
-	up, stop := whileUp(ctx, v.lacksAShard)
+	up, stop := v.whileUp(ctx)
 	defer stop()
 	switch {
-	case v.lacksAShard():
+	case up.Err() != nil:
 		err = ErrIncomplete
 	case !s.hidesAny(prefix):
-		tips, err = v.listedBelow(up, s, prefix, long)
+		var listed refreshed
+		if listed, err = waitLong(up, v.refresh(s), long); err == nil {
+			tips = listed.below(prefix, s.ceiling)
+		}
 	case v.hasFewShards():
 		tips, err = v.fewBelow(up, s, prefix, maxBelowUpstream)
 	default:
@@ -69,32 +73,13 @@ func (v *Lister) belowUpstream(
 	return tips, err
 }
 
-// listedBelow takes the refs with a prefix from the node's listing.
-func (v *Lister) listedBelow(
-	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
-) (tips []refdb.Tip, _ error) {
-	listed, err := waitLong(ctx, v.refresh(s), long)
-	if err != nil {
-		return nil, err
-	}
-	_, rest := split(listed.runs(branches), prefix)
-	runs, _ := split(rest, refstore.Below(prefix).End)
-	for _, run := range runs {
-		tips = append(tips, run.Tips...)
-	}
-	return tips, nil
-}
-
 // fewBelow scans every shard for the first few refs with a prefix. It returns those that it has with any error.
-func (v *Lister) fewBelow(ctx context.Context, s *repoState, prefix string, most int) (tips []refdb.Tip, _ error) {
-	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix, Limit: most + 1}) {
-		if err != nil {
-			return tips, incomplete(err)
-		}
-		if len(tips) == most {
-			return tips, ErrTooMany
-		}
-		tips = append(tips, tip)
+func (v *Lister) fewBelow(ctx context.Context, s *repoState, prefix string, most int) ([]refdb.Tip, error) {
+	tips, err := v.list(ctx, refstore.Range{Repo: s.ID, Prefix: prefix, Limit: most + 1})
+	if err != nil {
+		return tips, incomplete(err)
+	} else if len(tips) > most {
+		return tips[:most], ErrTooMany
 	}
 	return tips, nil
 }

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -36,8 +37,6 @@ type world struct {
 	mu    sync.Mutex
 	down  cluster.ShardID
 	asked map[cluster.ShardID]bool
-	// migrating says that some slot has no owner, though every shard is up.
-	migrating atomic.Bool
 	// peersReach says that the shard which seems down is only cut off from the gateways under test.
 	peersReach atomic.Bool
 }
@@ -92,8 +91,36 @@ func (w *world) setPolicy(edit func(*cluster.Listing)) {
 	w.UpdateRepo(w.t.Context(), w.Repo.Name, func(repo *cluster.Repo) error { edit(&repo.Listing); return nil })
 }
 
-func (w *world) gateway() *Lister {
-	return New(w.Gateway(shardedStore{w.Refs, w}, w.Packs).Store, w, w.isDown)
+func (w *world) gateway() *Lister { return w.gatewayOver(shardedStore{w.Refs, w}) }
+
+func (w *world) gatewayOver(refs refstore.Store) *Lister {
+	v := New(w.Gateway(refs, w.Packs).Store, w, w.isDown)
+	v.readOwn = w.readOwn
+	return v
+}
+
+// readOwn answers as rows do, whose own tests are in package owners.
+func (w *world) readOwn(ctx context.Context, _ *refdb.DB, req owners.Request) (owners.Listing, error) {
+	own, err := owners.Shown(ctx, w.Store.RefDB, req)
+	own.Tips = slices.DeleteFunc(own.Tips, func(tip refdb.Tip) bool {
+		isDown := w.isDown(shardOf(w.State(), w.Repo.ID, tip.Ref))
+		if isDown {
+			own.Unread = append(own.Unread, tip.Ref)
+		}
+		return isDown
+	})
+	if own.Own = min(own.Own, len(own.Tips)); len(own.Unread) > 0 && !req.ForPush {
+		return owners.Listing{}, refstore.ErrUnavailable
+	}
+	return own, err
+}
+
+func slotOf(repo cluster.RepoID, ref string) cluster.Slot {
+	return refstore.Key{Repo: repo, Name: ref}.Slot()
+}
+
+func shardOf(state *cluster.State, repo cluster.RepoID, ref string) cluster.ShardID {
+	return state.Owners[slotOf(repo, ref)]
 }
 
 func (w *world) isDown(shard cluster.ShardID) bool {
@@ -125,14 +152,10 @@ func (w *world) create(refs ...string) (updates []protocol.Update) {
 	return updates
 }
 
-// hint does what a gateway does before a caller's push creates some refs.
-func (w *world) hint(v *Lister, c Caller, refs ...string) {
+// name makes some refs a caller's latest names, whether or not they exist.
+func (w *world) name(v *Lister, c Caller, refs ...string) {
 	w.t.Helper()
-	var updates []protocol.Update
-	for _, ref := range refs {
-		updates = append(updates, protocol.Update{Ref: ref, New: w.commits[0]})
-	}
-	if err := v.Hint(w.t.Context(), c, updates); err != nil {
+	if err := v.remember(w.t.Context(), c, refs, true); err != nil {
 		w.t.Fatal(err)
 	}
 }
@@ -154,18 +177,19 @@ func (w *world) reaches(key refstore.Key) bool {
 	return w.state.Owners[key.Slot()] != w.down
 }
 
-type cost struct{ reads, shards, lists, refreshes, gets, puts, owned int }
+type cost struct{ reads, shards, lists, refreshes, recalls, remembers, gets, puts, owned int }
 
 func (w *world) costOf(work func()) cost {
 	synctest.Wait()
-	refs, entries := w.Refs.Counts(), w.Index.Counts()
+	refs, entries := w.Refs.Counts(), w.Cache.Counts()
 	clear(w.asked)
 	work()
 	synctest.Wait()
 	return cost{
 		w.Refs.Counts().Reads - refs.Reads, len(w.asked), w.Refs.Counts().Lists - refs.Lists,
 		w.Refs.Counts().Changes - refs.Changes,
-		w.Index.Counts().Gets - entries.Gets, w.Index.Counts().Puts - entries.Puts,
+		w.Refs.Counts().Recalls - refs.Recalls, w.Refs.Counts().Remembers - refs.Remembers,
+		w.Cache.Counts().Gets - entries.Gets, w.Cache.Counts().Puts - entries.Puts,
 		w.Refs.Counts().Labelled - refs.Labelled,
 	}
 }
@@ -178,13 +202,10 @@ type shardedStore struct {
 func (s shardedStore) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
 	results := s.Store.Read(ctx, queries...)
 	for i, query := range queries {
-		if query.ByPeer && s.w.peersReach.Load() {
-			continue
-		}
-		for !s.w.reaches(query.Key) && results[i].Err == nil {
-			if travel(ctx, probeInterval) != nil {
-				results[i] = refstore.Result{Err: refstore.ErrUnavailable}
-			}
+		switch {
+		case s.w.reaches(query.Key), query.Partial && s.w.peersReach.Load():
+		case query.Partial || travel(ctx, timeouts.ShardCall) != nil || !s.w.reaches(query.Key):
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
 		}
 	}
 	return results
@@ -211,26 +232,9 @@ func (s shardedStore) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 	}
 }
 
-func (s shardedStore) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
-	found, err := s.Store.Labelled(ctx, q)
-	s.w.mu.Lock()
-	defer s.w.mu.Unlock()
-	switch {
-	case s.w.down == 0:
-		return found, err
-	case !q.Partial:
-		return nil, refstore.ErrUnavailable
-	}
-	return slices.DeleteFunc(found, func(ref refstore.Labelled) bool { return s.w.state.Owners[ref.Key.Slot()] == s.w.down }), refstore.ErrPartial
-}
-
 func (s shardedStore) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]refstore.Entry, refstore.Checkpoint, error) {
-	if s.w.migrating.Load() {
-		time.Sleep(timeouts.ShardCall)
-		return nil, nil, refstore.ErrUnavailable
-	}
 	changes, next, err := s.Store.Changes(ctx, r, since)
 	time.Sleep(tripTime)
 	s.w.mu.Lock()

@@ -82,7 +82,7 @@ func guessStored(pack []byte, err error) int64 {
 func (p *push) prepareToForward(ctx context.Context, u *update) (req forwarded, err error) {
 	req = forwarded{
 		branch: forward.BranchOf(p.Repo, u.Ref), old: u.Old, new: u.New, pack: p.Pack,
-		pusher: p.Pusher, user: p.User, owner: p.Owner, options: p.Options, fromGit: p.Sight != nil,
+		pusher: p.Pusher, user: p.User, owner: p.Owner, options: p.Options, fromGit: p.Visibility != nil,
 	}
 	if err := p.chargeQuota(0); err != nil { // Afterwards it is too late to refuse what the leader has stored.
 		return req, err
@@ -159,7 +159,7 @@ type forwarded struct {
 	// revision is that of the catalog by which the gateway checked the credential, and noForce is that catalog's rule.
 	revision int64
 	noForce  bool
-	// fromGit says that the request has a Sight, which only the gateway can consult.
+	// fromGit says that the request has a Visibility, which only the gateway can consult.
 	fromGit bool
 	pack    []byte
 }

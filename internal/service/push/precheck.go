@@ -135,9 +135,9 @@ func roughBytes(r *refdb.Record) int {
 	return bytes
 }
 
-// isStrict asks the Sight once, since that may look at every ref of the push.
+// isStrict asks the Visibility once, since that may look at every ref of the push.
 func (p *push) isStrict(ctx context.Context) bool {
-	p.askedStrict.Do(func() { p.strict = p.Sight == nil || p.Sight.Strict(ctx, p.namedRefs()) })
+	p.askedStrict.Do(func() { p.strict = p.Visibility == nil || p.Visibility.Strict(ctx, p.namedRefs()) })
 	return p.strict
 }
 
@@ -227,7 +227,7 @@ func (p *push) compare(ctx context.Context, u *update) {
 		u.finish(errFetchFirst)
 	case strings.HasPrefix(u.Ref, tagsPrefix) && !u.New.IsZero():
 		u.finish(errUnlistedTag)
-	case u.New.IsZero() || !p.Sight.Shared() || !owners.Has(u.current, p.Owner):
+	case u.New.IsZero() || !p.Visibility.Shared() || !owners.Has(u.current, p.Owner):
 		u.finish(errUnlisted)
 	}
 	// What is left is either up to date, or a push to an unshown branch that the build may let pass: see admitUnshown.
@@ -243,8 +243,8 @@ func (p *push) isTaken(u *update) bool {
 // and the clone lacks, and a hint can show a push a ref that its clone never had. The check is of the record that the swap
 // replaces, so it holds whatever was shown.
 func (p *push) needsOwner(u *update) bool {
-	deletedByGit := u.New.IsZero() && p.Sight != nil
-	return deletedByGit && !p.Sight.Lists(u.Ref)
+	deletedByGit := u.New.IsZero() && p.Visibility != nil
+	return deletedByGit && !p.Visibility.Lists(u.Ref)
 }
 
 func (p *push) refuseStranger(u *update) error {

@@ -134,13 +134,13 @@ func TestAPushKeepsFewRecordsHoweverManyCommandsItHas(t *testing.T) {
 	}
 }
 
-// countingSight counts the calls of Strict, which looks at every ref of the push.
-type countingSight struct {
+// countingVisibility counts the calls of Strict, which looks at every ref of the push.
+type countingVisibility struct {
 	blind
 	asked *int
 }
 
-func (s countingSight) Strict(context.Context, []string) bool {
+func (s countingVisibility) Strict(context.Context, []string) bool {
 	*s.asked++
 	return true
 }
@@ -150,7 +150,7 @@ func TestAPushAsksOnceWhetherItsRefsWereShown(t *testing.T) {
 	c.Push(topic, first, git.PackOf())
 	req, asked := c.Request(topic, zero, object.ID{1}, git.PackOf()), 0
 	req.Commands = slices.Repeat(req.Commands, 100)
-	req.Sight = countingSight{asked: &asked}
+	req.Visibility = countingVisibility{asked: &asked}
 	if c.Pusher.Push(t.Context(), req); asked != 1 {
 		t.Errorf("it asked %d times", asked)
 	}

@@ -139,7 +139,7 @@ type push struct {
 	expansionBytes atomic.Int64
 	// unneeded and unneededBytes count the objects of the pack, less those that new commits have been found to add.
 	unneeded, unneededBytes atomic.Int64
-	// strict is what Sight.Strict said, once askedStrict is done.
+	// strict is what Visibility.Strict said, once askedStrict is done.
 	strict      bool
 	askedStrict sync.Once
 

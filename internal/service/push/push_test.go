@@ -222,7 +222,7 @@ func TestBadPushesChangeNothing(t *testing.T) {
 	}
 }
 
-// blind is the Sight of a caller who is sure to be shown nothing.
+// blind is the Visibility of a caller who is sure to be shown nothing.
 type blind struct{ sharesName, strict bool }
 
 func (blind) Lists(string) bool                              { return false }
@@ -235,7 +235,7 @@ func TestAPushDeletesNoUnlistedRefThatAStrangerHasJustMadeAgain(t *testing.T) {
 	c, git, first := start(t)
 	request := func(user string, from, to object.ID) push.Request {
 		req := c.Request(topic, from, to, git.PackOf())
-		req.User, req.Owner.Person, req.Sight = user, user, blind{}
+		req.User, req.Owner.Person, req.Visibility = user, user, blind{}
 		return req
 	}
 	other := c.Gateway(c.Refs, c.Packs).Pusher
@@ -257,15 +257,15 @@ func TestAnUnshownBranchTakesOnlyAFastForwardUnderASharedName(t *testing.T) {
 	old := edits(git, first, "src/a", 1)
 	c.Push(topic, old, git.Pack(old, first))
 	forward, rival := edits(git, old, "src/a", 1), edits(git, first, "README", 1)
-	var sight blind
+	var visibility blind
 	try := func(tip object.ID, strict, createOnly bool) error {
 		req := c.Request(topic, zero, tip, git.Pack(tip, first))
-		sight.strict = strict
-		req.CreateOnly, req.Sight = createOnly, sight
+		visibility.strict = strict
+		req.CreateOnly, req.Visibility = createOnly, visibility
 		return c.Pusher.Push(t.Context(), req)[0].Err
 	}
 	wantRefusal(t, try(forward, false, false), push.Unlisted) // It may be a lease that says "only if it does not exist".
-	sight.sharesName = true
+	visibility.sharesName = true
 	wantRefusal(t, try(forward, true, false), push.Stale)
 	wantRefusal(t, try(forward, false, true), push.Exists)
 	wantRefusal(t, try(rival, false, false), push.Unlisted)
@@ -289,7 +289,7 @@ func TestALeaseIsNotTakenForAPushBecauseTheCacheIsLost(t *testing.T) {
 	c.Cache.Lose()
 	forward := edits(git, old, "src/a", 1)
 	lease := c.Request(topic, zero, forward, git.Pack(forward, old))
-	lease.Sight = blind{sharesName: true}
+	lease.Visibility = blind{sharesName: true}
 	wantRefusal(t, c.Pusher.Push(t.Context(), lease)[0].Err, push.Unlisted)
 }
 

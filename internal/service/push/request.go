@@ -42,8 +42,8 @@ type Request struct {
 	Rename
 	Merges
 
-	// Sight is nil unless the commands come from Git, which chose them by what it was shown.
-	Sight Sight
+	// Visibility is nil unless the commands come from Git, which chose them by what it was shown.
+	Visibility Visibility
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
 	Nearby func(context.Context) []string
 	// Lister, if not nil, has the listed refs, which the caller may have been shown as well.
@@ -77,8 +77,8 @@ func (r Request) Permit(ctx context.Context, watermark int64) (revision int64, _
 	return state.Revision, nil
 }
 
-// Sight says what a caller's advertisements have.
-type Sight interface {
+// Visibility says what a caller's advertisements have.
+type Visibility interface {
 	// Lists reports whether a ref is listed to everyone, or by the caller's URL.
 	Lists(ref string) bool
 	// Strict reports whether the caller was shown all of these refs that exist, so that a zero old id means "create".

@@ -27,18 +27,18 @@ func (p *push) guardTwin(change *refdb.Update, u *update) {
 	if !u.current.Exists() {
 		doubtful = !isTag && len(p.Commands) <= maxNamedRefs
 	}
-	fromGit := p.Sight != nil || p.forwarded != nil && p.forwarded.fromGit
+	fromGit := p.Visibility != nil || p.forwarded != nil && p.forwarded.fromGit
 	hideable := fromGit && twin != "" && twin != p.Repo.Trunk
 	if !hideable || !doubtful {
 		return
 	}
 	change.Twin = twin
 	change.MeetTwin = func(ctx context.Context) error {
-		if p.Sight == nil {
+		if p.Visibility == nil {
 			return errAgain
 		}
 		if u.current.Exists() {
-			if p.Sight.ShowsWith(ctx, u.Ref, twin) || p.names(twin) {
+			if p.Visibility.ShowsWith(ctx, u.Ref, twin) || p.names(twin) {
 				return nil
 			}
 			return refuse(Policy, "a branch and a tag both have this name, and Git may have been shown only this one; "+
@@ -47,7 +47,7 @@ func (p *push) guardTwin(change *refdb.Update, u *update) {
 		if slices.Contains(change.Namesakes().MustBeAbsent, twin) {
 			return &refdb.NamesakeError{With: twin}
 		}
-		if p.names(twin) || p.Sight.Shows(ctx, twin) {
+		if p.names(twin) || p.Visibility.Shows(ctx, twin) {
 			return nil
 		}
 		return ErrTwinUnlisted

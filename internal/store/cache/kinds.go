@@ -43,7 +43,7 @@ func (k Kind) bounds() (members, perGroup int) {
 	case KindServed:
 		return 64, 8
 	case KindServedAt:
-		return 80, 24
+		return 128, 24
 	case KindCreated:
 		return 64, 1
 	case KindRefused:

@@ -51,6 +51,13 @@ func (m *Memory) Counts() Counts {
 	return m.counts
 }
 
+// Sets returns how many keys have members.
+func (m *Memory) Sets() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.sets.Len()
+}
+
 // Get implements Cache.
 func (m *Memory) Get(_ context.Context, keys ...Key) [][]Entry {
 	sets := make([][]Entry, len(keys))

@@ -64,3 +64,10 @@ func (c *Cache[K, V]) Remove(key K) {
 	defer c.mu.Unlock()
 	c.values.Remove(key)
 }
+
+// Len returns the number of values.
+func (c *Cache[K, V]) Len() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.values.Len()
+}

@@ -1,0 +1,145 @@
+package advertise
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/batch"
+)
+
+// Caller is who asks, and through which URL.
+type Caller struct {
+	Repo *cluster.Repo
+	Who  auth.Identity
+	// Scope, if set, is a prefix below which the URL asks for every ref.
+	Scope string
+	// Branch, if set, is the short name of the one branch that the URL is for.
+	Branch string
+	// Address is the client's host, if that is known. Like the user name, it selects notes and proves nothing.
+	Address string
+	// Quota, if not nil, pays for the caller's names.
+	Quota *quota.Account
+}
+
+// Selects reports whether the caller's URL asks for any ref.
+func (c Caller) Selects() bool { return c.Scope != "" || c.Branch != "" }
+
+// Lists reports whether the caller's URL asks for a ref.
+func (c Caller) Lists(ref string) bool {
+	if c.Branch != "" {
+		return slices.Contains(c.branchRefs(), ref)
+	}
+	return c.Scope != "" && strings.HasPrefix(ref, c.Scope)
+}
+
+// Hides reports whether the caller's URL is for one branch, and so can neither show nor change a ref.
+func (c Caller) Hides(ref string) bool { return c.Branch != "" && !c.Lists(ref) }
+
+// key makes a user of each credential that gives no user name. No real one has a control character.
+func (c Caller) key() refstore.Caller {
+	credential := auth.ShortID(c.Who.Root())
+	return refstore.Caller{Repo: c.Repo.ID, User: cmp.Or(c.Who.Person(), "\n"+credential), Credential: credential}
+}
+
+// A whole fleet's names lie on one shard. So a node drops those of a shared credential that pass a rate.
+const sharedWritesPerSecond, sharedWriteBurst = 20, 200
+
+// callerState is what a node keeps about a caller that it has something to tell, or whose credential is shared.
+type callerState struct {
+	// notice is for the next fetch that sends a pack. That is also to say so if names are lost, and to forget some if there are many.
+	notice                     atomic.Pointer[string]
+	hasLostNames, hasManyNames atomic.Bool
+
+	sharedWrites *rate.Limiter
+	sharedReads  map[bool]*batch.Shared[refstore.Recalled] // by whether they are Partial
+}
+
+func (v *Lister) stateOfCaller(c Caller) *callerState {
+	state, _ := v.callers.ComputeIfAbsent(c.key(), func() (*callerState, bool) {
+		return &callerState{
+			sharedWrites: rate.NewLimiter(sharedWritesPerSecond, sharedWriteBurst),
+			sharedReads:  map[bool]*batch.Shared[refstore.Recalled]{true: {}, false: {}},
+		}, false
+	})
+	return state
+}
+
+func (v *Lister) tell(c Caller, notice string) { v.stateOfCaller(c).notice.Store(&notice) }
+
+const crowdedName = "Other tokens have made or named so many refs under your user name that some are not listed. " +
+	"Those of your own token all are. Give each client its own user name.\n"
+
+// ownRefs returns the refs that the caller owns, among some names.
+func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Intervals, forPush bool) (owners.Listing, error) {
+	own, err := v.readOwn(ctx, v.refDB, owners.Request{
+		Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Shared: c.Who.IsShared(), ForPush: forPush,
+	})
+	if own.Crowded && !c.Who.IsShared() {
+		v.tell(c, crowdedName)
+	}
+	return own, err
+}
+
+// Visibility says what a caller's pushes are sure to have been shown.
+type Visibility struct {
+	lister *Lister
+	caller *Caller
+}
+
+// VisibilityOf returns a caller's Visibility.
+func (v *Lister) VisibilityOf(c *Caller) Visibility { return Visibility{v, c} }
+
+// Shared reports whether the caller's credential is declared as a fleet's.
+func (g Visibility) Shared() bool { return g.caller.Who.IsShared() }
+
+// Lists reports whether a ref is listed to everyone, or by the caller's URL.
+func (g Visibility) Lists(ref string) bool {
+	return g.caller.Lists(ref) || !g.lister.stateOf(g.caller.Repo).unlisted.Contains(ref)
+}
+
+// Strict reports whether the caller was shown all of these refs that exist, so that a zero old id can only mean "create".
+func (g Visibility) Strict(ctx context.Context, refs []string) bool {
+	if !slices.ContainsFunc(refs, func(ref string) bool { return !g.caller.Lists(ref) }) {
+		return true
+	}
+	return !slices.ContainsFunc(refs, g.lister.stateOf(g.caller.Repo).unlisted.Contains) && g.seesAllListed(ctx)
+}
+
+func (g Visibility) seesAllListed(ctx context.Context) bool {
+	s := g.lister.stateOf(g.caller.Repo)
+	return s.mayChangeListed(*g.caller) && !s.large.cached() && !g.lister.isLarge(ctx, s, strictTTL)
+}
+
+// ShowsWith reports whether every advertisement that has a ref has its twin too. That goes by no name, since those may have
+// changed since the advertisement.
+func (g Visibility) ShowsWith(ctx context.Context, ref, twin string) bool {
+	switch c := *g.caller; {
+	case g.Strict(ctx, []string{twin}):
+		return true
+	case ref == c.Repo.Trunk:
+		return false // Every push reads it, and is not to read its twin as well.
+	case c.Lists(ref) || !g.lister.stateOf(c.Repo).isAgents(ref):
+		return g.Lists(twin)
+	}
+	return !g.Lists(ref) && g.seesAllListed(ctx) // An agent's own ref brings its twin only where that costs no read.
+}
+
+// Shows reports whether an advertisement would now have a ref that exists. The small part of a large listing does not
+// count, since whether that is shown depends on the node and the moment.
+func (g Visibility) Shows(ctx context.Context, ref string) bool {
+	if g.Strict(ctx, []string{ref}) {
+		return true
+	}
+	p, _ := g.lister.readPusher(ctx, *g.caller) // After a failure the push is refused, and can be run again.
+	return contains(p.owned, ref) || slices.Contains(p.latestNamed(), ref)
+}

@@ -1,0 +1,286 @@
+package advertise
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// A caller has *named* the refs that it has fetched by name or by a narrow glob, and those that it has pushed to unseen. Its clone
+// tracks them, and Git prunes what it is not listed. So a fetch lists them all, and a push is shown the latest few.
+//
+// No name is forgotten in silence. But Git shows a message only beside a pack, or as the reason for a failure. So names gather
+// past their bound, until a fetch that sends a pack can say which go. If they reach maxNames first, the fetch by name fails, once.
+
+const (
+	// keptNames is how many names a caller is sure of. It is also the most refs that a narrow glob matches.
+	keptNames = 1000
+	// The others are forgotten once there are manyNames, so that it is seldom done.
+	manyNames, maxNames = 2 * keptNames, 4096
+	// maxInherited bounds those of the user name's other credentials in one listing (I7).
+	maxInherited = 16 * keptNames
+	// recentNames are shown to a push. They are all that a shared credential is listed.
+	recentNames = 16
+	// nameBytes is about what a name takes beside its texts.
+	nameBytes = 160
+	// Each caller is told of a loss of names once, if it fetches within lossSpan.
+	lossSpan = 90 * 24 * time.Hour
+)
+
+const remedyForNames = "fetch them by name again when you need them, or add /~/PREFIX to the URL. " +
+	"If many clients share your user name, give them a token that was made with --shared."
+
+const tooManyAtOnce = "You asked for too many unlisted refs at once for a plain fetch to keep them all up to date; " + remedyForNames + "\n"
+
+// ForgottenError fails a fetch by name that had to forget other names, and had no other way to say so.
+type ForgottenError struct{ notice string }
+
+func (e *ForgottenError) Error() string { return e.notice + " Run this command again." }
+
+// recall returns the caller's names, the latest first: so many of its credential's, and of the user name's others. A partial answer
+// needs only one shard.
+func (v *Lister) recall(ctx context.Context, c Caller, own, others int, partial bool) (refstore.Recalled, error) {
+	q := refstore.NameQuery{Caller: c.key(), Own: own, Others: others, Partial: partial}
+	if !c.Who.IsShared() {
+		return v.names.Recall(ctx, q)
+	}
+	q.Own, q.Others = recentNames, recentNames
+	return v.stateOfCaller(c).sharedReads[partial].Next(func() (refstore.Recalled, error) {
+		ctx, cancel := detached(readTimeout)
+		defer cancel()
+		return v.names.Recall(ctx, q)
+	}).Wait(ctx)
+}
+
+func hasName(names []refstore.Name, ref string) bool {
+	return slices.ContainsFunc(names, func(n refstore.Name) bool { return n.Ref == ref })
+}
+
+// namedRefs leaves out the marks of losses.
+func namedRefs(names []refstore.Name) (refs []string) {
+	for _, n := range names {
+		if strings.HasPrefix(n.Ref, allRefs) {
+			refs = append(refs, n.Ref)
+		}
+	}
+	return refs
+}
+
+// lossMark is the name that a caller has once it has been told of a loss.
+func lossMark(lost time.Time) string { return fmt.Sprint("lost ", lost.UnixMilli()) }
+
+// tipsOfNames reads all the refs that the caller has named, among some names.
+func (v *Lister) tipsOfNames(ctx context.Context, c Caller, within refstore.Intervals) ([]refdb.Tip, error) {
+	found, err := v.recall(ctx, c, 4*maxNames, maxInherited, false) // A set can pass its bound in a failover.
+	if err != nil {
+		return nil, incomplete(err)
+	}
+	if found.Crowded && !c.Who.IsShared() {
+		v.tell(c, crowdedName)
+	}
+	if lost := v.catalog.State().NamesLost; clock.Since(lost) < lossSpan && !c.Who.IsShared() && !hasName(found.Names, lossMark(lost)) {
+		v.stateOfCaller(c).hasLostNames.Store(true)
+	}
+	refs := slices.DeleteFunc(namedRefs(found.Names), func(ref string) bool { return !within.Contains(ref) })
+	slices.Sort(refs)
+	return v.neededTips(ctx, c.Repo.ID, slices.Compact(refs))
+}
+
+// noteFetched remembers the refs that a fetch has found by name. The fetch fails for that only if a listing needs one, and waits for
+// it only if a push may.
+func (v *Lister) noteFetched(ctx context.Context, c Caller, refs []string) error {
+	refs = slices.DeleteFunc(refs, func(ref string) bool { return ref == c.Repo.Trunk })
+	switch {
+	case slices.ContainsFunc(refs, func(ref string) bool { return !v.VisibilityOf(&c).Lists(ref) }):
+		return v.remember(ctx, c, refs, true)
+	case slices.ContainsFunc(refs, func(ref string) bool { return c.Who.MayChange(c.Repo.ID, ref) }):
+		_ = v.remember(ctx, c, refs, false) // The push will be refused once.
+	case len(refs) > 0:
+		inBackground(func(ctx context.Context) error { return v.remember(ctx, c, refs, false) })
+	}
+	return nil
+}
+
+// notingGlobs yields some runs, and then remembers the refs of each glob that has proved narrow. It passes over the
+// likes of refs/pull/*, which come with every fetch and would take the places of the branches that a push needs.
+func (v *Lister) notingGlobs(ctx context.Context, c Caller, runs iter.Seq2[Run, error], globs []string) iter.Seq2[Run, error] {
+	s := v.stateOf(c.Repo)
+	globs = slices.DeleteFunc(globs, func(glob string) bool { return !hasAnyPrefix(glob, []string{branches, tags}) && !s.hidesAny(glob) })
+	if len(globs) == 0 {
+		return runs
+	}
+	return func(yield func(Run, error) bool) {
+		matches := map[string][]string{}
+		var glob string // Refs come in order, so most have the glob of the one before.
+		for run, err := range runs {
+			if !yield(run, err) || err != nil {
+				return
+			}
+			for _, tip := range run.Tips {
+				if glob = prefixOf(tip.Ref, glob, globs); glob != "" && len(matches[glob]) <= keptNames {
+					matches[glob] = append(matches[glob], tip.Ref)
+				}
+			}
+		}
+		var refs []string
+		for glob, matched := range matches {
+			if len(matched) <= keptNames {
+				refs = append(refs, matched...)
+			} else if s.hidesAny(glob) && !c.Lists(glob) && !c.Who.IsShared() {
+				v.tell(c, tooManyAtOnce)
+			}
+		}
+		if err := v.noteFetched(ctx, c, refs); err != nil {
+			yield(Run{}, err)
+		}
+	}
+}
+
+// remember adds some refs to the caller's names. If the request can fail for it, and so say why, it may forget others to make room.
+func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail bool) error {
+	if c.Who.IsShared() {
+		refs = refs[:min(len(refs), recentNames)]
+		if !v.stateOfCaller(c).sharedWrites.Allow() || v.pay(ctx, c, refs) != nil {
+			return nil
+		}
+		return v.keepLatest(ctx, c.key(), refs, recentNames)
+	}
+	if len(refs) > maxNames-keptNames {
+		refs = refs[:maxNames-keptNames]
+		v.tell(c, tooManyAtOnce)
+	}
+	if err := v.pay(ctx, c, refs); err != nil {
+		return err
+	}
+	held, err := v.names.Remember(ctx, c.key(), refs, maxNames)
+	if held > manyNames {
+		v.stateOfCaller(c).hasManyNames.Store(true)
+	}
+	if !errors.Is(err, refstore.ErrNamesFull) {
+		return err
+	}
+	spare, notice, err := v.spareNames(ctx, c)
+	if err == nil && (notice == "" || canFail) {
+		err = v.names.Forget(ctx, spare)
+	}
+	if err == nil && notice != "" {
+		return &ForgottenError{notice}
+	} else if err == nil {
+		_, err = v.names.Remember(ctx, c.key(), refs, 2*maxNames)
+	}
+	return err
+}
+
+// keepLatest adds to a set of which only the latest few are wanted.
+func (v *Lister) keepLatest(ctx context.Context, who refstore.Caller, refs []string, wanted int) error {
+	held, err := v.names.Remember(ctx, who, refs, maxNames)
+	if held > 16*wanted {
+		found, _ := v.names.Recall(ctx, refstore.NameQuery{Caller: who, Own: maxNames, Partial: true})
+		_ = v.names.Forget(ctx, found.Names[min(len(found.Names), wanted):]) // The next write tries again.
+	}
+	return err
+}
+
+// pay charges the caller's quota for those of some names that are new. While it has plenty to spare, it pays for all and saves the read.
+func (v *Lister) pay(ctx context.Context, c Caller, refs []string) error {
+	cost := func(refs []string) int64 {
+		return int64(len(refs)*(nameBytes+len(c.key().User)) + len(strings.Join(refs, "")))
+	}
+	if !c.Quota.Limits(quota.Notes) || c.Quota.TakeSpare(cost(refs)) == nil {
+		return nil
+	}
+	found, _ := v.recall(ctx, c, keptNames, 0, true) // What was not heard of counts as new.
+	unpaid := slices.DeleteFunc(slices.Clone(refs), func(ref string) bool { return hasName(found.Names, ref) })
+	switch {
+	case len(unpaid) == 0 || len(found.Names) >= keptNames: // Then a name only takes the place of another.
+		return nil
+	case c.Who.IsShared():
+		return c.Quota.TakeHint(cost(unpaid))
+	}
+	return c.Quota.TakeNote(cost(unpaid))
+}
+
+// spareNames returns those without which the caller has keptNames at most. The names of refs that are deleted or listed go first.
+// If others must go too, the notice says so.
+func (v *Lister) spareNames(ctx context.Context, c Caller) (spare []refstore.Name, notice string, _ error) {
+	s := v.stateOf(c.Repo)
+	found, err := v.recall(ctx, c, 4*maxNames, 0, true)
+	if len(found.Names) <= keptNames {
+		return nil, "", err
+	}
+	tips, err := v.tips(ctx, s.ID, slices.DeleteFunc(namedRefs(found.Names), func(ref string) bool { return !s.unlisted.Contains(ref) }))
+	if err != nil {
+		return nil, "", err
+	}
+	live := slices.Sorted(slices.Values(refsOf(slices.DeleteFunc(tips, absent))))
+	var needed []string
+	for i, n := range found.Names {
+		isLive := contains(live, n.Ref)
+		if isLive {
+			needed = append(needed, n.Ref)
+		}
+		if isKept := i < recentNames || isLive && len(needed) <= keptNames; !isKept {
+			spare = append(spare, n)
+		}
+	}
+	if len(needed) > keptNames {
+		notice = fmt.Sprintf("You have named over %d unlisted refs. A plain fetch no longer lists the oldest %d, such as %s; %s",
+			keptNames, len(needed)-keptNames, needed[keptNames], remedyForNames)
+	}
+	return spare, notice, nil
+}
+
+// Notice returns what this node has yet to tell a caller of their listings, if anything. Call done with whether the client was sent it.
+func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func(sent bool)) {
+	state, ok := v.callers.GetIfPresent(c.key())
+	if !ok {
+		return "", func(bool) {}
+	}
+	var spare []refstore.Name
+	if state.hasManyNames.Load() {
+		if spare, notice, _ = v.spareNames(ctx, c); notice != "" { // After a failure, the next fetch by name asks for this again.
+			notice += "\n"
+		}
+	}
+	lost, tellsOfLoss, pending := v.catalog.State().NamesLost, state.hasLostNames.Load(), state.notice.Load()
+	if tellsOfLoss {
+		notice += fmt.Sprintf("This server lost some disks on %s. If a branch that you had fetched by name is no longer listed, "+
+			"fetch it by name again.\n", lost.UTC().Format(time.DateOnly))
+	}
+	if pending != nil {
+		notice += *pending
+	}
+	return notice, func(sent bool) {
+		if !sent && notice != "" {
+			return
+		}
+		state.notice.CompareAndSwap(pending, nil)
+		state.hasManyNames.Store(false)
+		_ = v.names.Forget(ctx, spare) // After a failure here or below, the caller is told again.
+		if tellsOfLoss && state.hasLostNames.Swap(false) {
+			_ = v.remember(ctx, c, []string{lossMark(lost)}, false)
+		}
+	}
+}
+
+// NoteUnmoved remembers refs that a push named and did not move. Its client may now track them, though it does not own them.
+// It fails only if the caller's quota cannot pay.
+func (v *Lister) NoteUnmoved(ctx context.Context, c Caller, refs []string) error {
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref string) bool { return ref == c.Repo.Trunk })
+	if len(refs) == 0 {
+		return nil
+	}
+	if exceeded, ok := errors.AsType[*quota.Exceeded](v.remember(ctx, c, refs[:min(len(refs), keptNames)], false)); ok {
+		return exceeded
+	}
+	return nil
+}
