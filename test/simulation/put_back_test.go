@@ -53,6 +53,22 @@ var bugs = []struct {
 		},
 		repeated(4, isolateALeader), []string{"refusal"},
 	},
+	{
+		"stale-row", // A row is believed though it has a notice.
+		simulation.Config{Nodes: 6, Rate: 5, Edits: edit("repo/owners", "view.go", "doubtful = slices.Concat(a.noticed, b.noticed)", "doubtful = nil")},
+		func(*simulation.Cluster) { time.Sleep(10 * simulation.Grace) }, []string{"owned"},
+	},
+	{
+		"names-not-copied", // A member with an empty disk vouches for callers' names.
+		simulation.Config{Rate: 5, Edits: edit("store/refstore/shards/replica", "names_upkeep.go", "err = r.catchUpNames(ctx)", "err = nil")},
+		wipeInTurn, []string{"named"},
+	},
+	{
+		"tables-not-scanned", // A member with an empty disk takes its empty tables for complete.
+		simulation.Config{Rate: 5, Edits: edit("store/refstore/shards/replica", "derived.go",
+			"next.Rev, next.Unscanned = v.rev, proto.AllEntries.Start", "next.Rev = v.rev")},
+		wipeInTurn, []string{"found", "owned"},
+	},
 }
 
 // ofDeletions applies a rule to the deletions that ended in doubt. Other writes are slow to fail even without that bug.
@@ -71,6 +87,14 @@ func ofLeaders(f simulation.Fault) func(*simulation.Cluster) {
 		for _, length := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 12 * time.Second} {
 			c.Episode(simulation.Blow{Fault: f, Victim: c.OneOf(c.Leaders()[1:]), Length: length})
 		}
+	}
+}
+
+// wipeInTurn waits until callers have some branches, and then gives each node an empty disk.
+func wipeInTurn(c *simulation.Cluster) {
+	time.Sleep(10 * simulation.Grace)
+	for _, n := range c.Nodes {
+		c.Episode(simulation.Blow{Fault: simulation.Wipe, Victim: n, Length: time.Second})
 	}
 }
 
