@@ -60,6 +60,8 @@ for a dead shard, so then it searches only the latest 16, as before.
 
 ## What is left
 
+That was at the time. [Rows](rows.md) and [names](names.md) have since replaced the hints and the index.
+
 - [A push across a partition](bugs/push-across-a-cut-still-misses-its-branch.md), and [a token that crowds a name](bugs/token-crowds-a-name.md).
 - Names are in no backup.
 - A ref has no hint if every replica of it was lost, or its owner has not pushed for 90 days, until that owner's next push with every shard up.

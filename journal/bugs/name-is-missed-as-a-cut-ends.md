@@ -1,4 +1,4 @@
-# Open: just after a cut, a fetch can miss a name that was fetched beyond it
+# Just after a cut, a fetch could miss a name that was fetched beyond it
 
 **Found by** a model testing [exact listings](../exact-listings.md) from outside.
 
@@ -8,6 +8,6 @@ succeeds without that branch, so `--prune` drops its tracking ref. The next fetc
 **Cause.** A fetch took a lone replica's answer, which is fixed, and the symptom stayed. We infer that the rest is the sloppy quorum: the name lies on one owner and a fallback replica, both of which the reader
 still takes for down, and the other two owners make a quorum without it.
 
-**Why it is not fixed.** To write names only to their owners would have two dead nodes fail fetches of branches whose shards are up. Names belong with a shard's members, where reads and writes always meet.
+**How it ended.** [Names](../names.md) are now written to and read from majorities of one shard's members, which always meet.
 
-**Test.** `TestAReadHasWhatACutOffOwnerAndFallbackTookOrSaysThatItMayNot`, which is expected to fail.
+**Test.** `TestANameOnAnyMajorityIsFoundByEveryRead`, and the fault rule `named`.

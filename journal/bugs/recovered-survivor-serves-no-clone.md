@@ -15,3 +15,5 @@ Otherwise it fails, since the node may be cut off. A first try asked whether eve
 Without one the fetch fails. Only a cluster that an operator has recovered, and so has accepted a loss, makes do with replicas that may be behind.
 
 **Test.** `TestAfterARecoveryFetchesGoOnWithWhatIsLeftOfTheIndex` and `TestAListingIsWholeOrFailsThoughWhatIsLeftOfTheIndexLacksAHint`.
+
+[Names](../names.md) have since moved to the shards' members, so a recovered shard answers for them at once. Those two tests went with the index.

@@ -13,6 +13,9 @@ What a stored credential has itself pushed or named is safe from every other. Wh
 
 **Cause.** A renewed token and a stranger's are the same to the server, so they share the name's bounded room. A ref's record names only a minted token's parent, so siblings are one owner.
 
-**Remedy.** Use another user name, or fetch the refs by name again.
+**What has ended.** Each stored credential has [names](../names.md) and [rows](../rows.md) of its own, so the first three are gone. Other credentials share the room in one listing fairly,
+and a fetch that is sent a pack says if any was cut.
 
-**Test.** `TestNoOtherTokenCrowdsOutWhatANameHas`, which is expected to fail.
+**What is left** is the last: tokens of one parent are one owner, and share one set of names. Give each its own user name.
+
+**Test.** `TestNoOtherTokenCrowdsOutAnEarlierTokensNames`. `TestNoSiblingBlocksAMintedToken` is expected to fail.

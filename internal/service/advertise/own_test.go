@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // createAs has a caller make some branches in a folder, each at a commit of its own.
@@ -194,4 +195,17 @@ func TestATwinCountsAsShownOnlyIfItIs(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoSiblingBlocksAMintedToken(t *testing.T) {
+	knownbug.Expect(t, "token-crowds-a-name", "a sibling blocks")
+	withFewOwnRefs(t)
+	inWorld(t, 30, func(w *world) {
+		child := w.holder("ann", "parent", auth.Write, "")
+		w.createMany(child, "more", owners.MaxOwn+1)
+		child.Who.Minted = "another child of the same parent"
+		if _, err := w.forFetch(w.gateway(), child, branches); err != nil {
+			t.Errorf("a sibling blocks a minted token: %v", err)
+		}
+	})
 }
