@@ -37,3 +37,11 @@ Their squashes stand only for their last commits. An upgrade or a restore [seeks
 
 Two things are left. An outcome that had expired before the upgrade is gone, and the part then lands again if it is pushed, as 0.4 documented.
 And the search gives up after 30 s, with a warning, if the branch's own packs cannot be read.
+
+## Details that the design page leaves out
+
+A squash lists all its parts in a second signed header, `coppice-squashed`, by which a round finds what a force-push took off. One that may not list them all is also judged by its messages and paths.
+
+Another branch's copy of a commit that has landed is not new, unless it is only part of a squash, or undoes a commit that is new. If a change reverts that copy, a merge leaves the branch's own as it is, as Git does.
+
+Rounds note the tip that they searched in the head, for withdrawals that cannot read the branch. Whoever drops a change that is in a batch writes the head too. For a lone candidate, the landing expects the change's own record.
