@@ -16,7 +16,7 @@ import (
 
 func refCommand() *cobra.Command {
 	return group("ref", "List, move and restore refs, without a clone", refListCommand(), refShowCommand(),
-		refSetCommand(), refDeleteCommand(), refLogCommand(), refRestoreCommand())
+		refSetCommand(), refDeleteCommand(), refLogCommand(), refRestoreCommand(), refPurgeCommand())
 }
 
 // refPath is the API's path for a ref as it was typed, below one of a repository's collections.

@@ -116,7 +116,7 @@ func readSigners(path string) (string, error) {
 func demandOf(rule api.ContentRule) string {
 	switch rule.Kind {
 	case rules.Size:
-		return "no file over " + humanize.IBytes(uint64(rule.MaxFileBytes))
+		return "no file over " + rules.ShowSize(rule.MaxFileBytes)
 	case rules.Secrets:
 		return "no secrets"
 	case rules.Paths:

@@ -23,6 +23,8 @@
 //	bucket marker    the cluster's owner  raises the serial number in the bucket                 bucket.go
 //	replica rebuild  a starting node      fetches the packs that records expect of it, once      replica.go
 //
+// An administrator's purge of a ref does retirement's work at once, for that ref's lines (purge_ref.go, holders.go).
+//
 // Workers keep no state and take no locks. They divide the work only to avoid doing it twice; any number of them
 // may do the same thing at once, and any may stop or be paused at any step. Each change is one swap (I3), and a
 // pack is deleted only on evidence that stays true for ever (I5):

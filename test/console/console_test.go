@@ -101,6 +101,9 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 	if out, err := c.Coppice("policy", "config", devcluster.Repo, "--unlist=bots/"); err != nil {
 		t.Fatal(out, err)
 	}
+	if out, err := c.Coppice("rule", "add", devcluster.Repo, "tickets", "--message=<b>never</b>", "--log-only"); err != nil {
+		t.Fatal(out, err)
+	}
 	load.Go(func() {
 		for loading.Err() == nil {
 			_, _ = c.Coppice("bench", "--cluster", filepath.Join(c.Dir(), "cluster.json"),
@@ -122,6 +125,9 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 			shows("hot", "refs/for/main"), until(`/[1-9].* landing/.test(document.getElementById("queue").textContent.split(",")[1])`),
 		}},
 		{"unlisted prefixes are named", []action{shows("unlisted", "bots/* (by an administrator)")}},
+		{"rules and their violations are listed", []action{
+			shows("rules", "messages match <b>never</b> (only logged)"), shows("violations", "has a message that does not match"),
+		}},
 		{"a branch has a history and packs", []action{
 			chromedp.SendKeys("#search", "mai"),
 			// It is clicked in the page, as the answer to a later keystroke may replace the button at any moment.

@@ -20,6 +20,7 @@ func init() {
 	commands["random"] = random
 	commands["capture"] = capture
 	commands["served"] = served
+	commands["unserved"] = unserved
 	commands["verify"] = verify
 }
 
@@ -95,6 +96,27 @@ func served(ts *testscript.TestScript, _ bool, args []string) {
 		}
 		if got, _, _ := strings.Cut(git(ts, "ls-remote", w.cluster.GitURL(i, "checker", w.repo)+"/~", ref), "\t"); got != want {
 			ts.Fatalf("%s shows %s at %q, not %q", n.Name, ref, got, want)
+		}
+	}
+}
+
+// unserved ID fetches a commit by its id from each running node, again and again, until that has none. It may take a minute.
+func unserved(ts *testscript.TestScript, _ bool, args []string) {
+	w, began := worldOf(ts), time.Now()
+	for i, n := range w.cluster.Nodes {
+		for n.PID != 0 {
+			dir, err := os.MkdirTemp(ts.Getenv("WORK"), "reader")
+			ts.Check(err)
+			git(ts, "init", "--quiet", "--bare", dir)
+			asked := time.Since(began)
+			err = ts.Exec("git", "-C", dir, "fetch", "--quiet", w.cluster.GitURL(i, "checker", w.repo), args[0])
+			if err != nil && strings.Contains(ts.ReadFile("stderr"), "not our ref") {
+				break
+			}
+			if asked > time.Minute {
+				ts.Fatalf("%s has not said that it lacks %s: %v", n.Name, args[0], err)
+			}
+			time.Sleep(250 * time.Millisecond)
 		}
 	}
 }

@@ -38,17 +38,19 @@ type Object struct {
 
 type objectKey struct {
 	repo cluster.RepoID
-	id   object.ID
+	// purges keeps a push from building a delta on what has been purged, and so giving that out.
+	purges uint32
+	id     object.ID
 }
 
 // Cached returns an object if it is at hand. That says nothing of which lines hold it.
 func (r *Reader) Cached(id object.ID) (Object, bool) {
-	return r.objects.Get(objectKey{r.Repo.ID, id})
+	return r.objects.Get(objectKey{r.Repo.ID, r.Repo.Purges, id})
 }
 
 // Cache keeps an object that has been checked and stored, for the next push to build on.
 func (r *Reader) Cache(id object.ID, o Object) {
-	r.objects.offer(objectKey{r.Repo.ID, id}, o)
+	r.objects.offer(objectKey{r.Repo.ID, r.Repo.Purges, id}, o)
 }
 
 // Entry is a stored entry, and where it was found.

@@ -35,6 +35,19 @@ func (db *DB) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Nam
 	return err
 }
 
+// EndGrace dates the pin of a line that its ref has left so far back that it has served its time, whatever the grace period.
+func (db *DB) EndGrace(ctx context.Context, repo cluster.RepoID, name line.Name) error {
+	longAgo := time.Unix(1, 0)
+	_, err := db.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+		if r.Kind != FormerLine || r.Time.Equal(longAgo) {
+			return nil, nil
+		}
+		r.Time = longAgo
+		return &refstore.Txn{}, nil
+	})
+	return err
+}
+
 // SetOwners is for a migration. It changes nothing else, and fails if the record has changed since it was read.
 func (db *DB) SetOwners(ctx context.Context, r *Record, owners []Owner) error {
 	next := *r

@@ -322,6 +322,36 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Explanation" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/purge/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/ref" }
+      - { name: former, in: query, description: "Keep the ref, and drop only what it has been forced away from", schema: { type: boolean } }
+    post:
+      operationId: purgeRef
+      summary: Delete a ref and drop its history, with no grace period (admin)
+      responses:
+        "200":
+          description: The refs through which some of that history can still be fetched
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ref, holders]
+                properties:
+                  ref: { type: string }
+                  deleted: { $ref: "#/components/schemas/ID" }
+                  holders:
+                    type: array
+                    items:
+                      type: object
+                      required: [ref]
+                      properties:
+                        ref: { type: string }
+                        former: { type: boolean, description: It is what the ref was before a force-push or a deletion. }
+                  more: { type: boolean, description: There are over 1000 holders. }
+                  unsure: { type: string, description: Why there may be holders that were not found. }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/commits:
     parameters:
       - { $ref: "#/components/parameters/repo" }

@@ -172,7 +172,7 @@ type update struct {
 	awaitClaim func()
 	// retried is set once an attempt has come to nothing.
 	retried bool
-	// rules, if not nil, has rules on content that were added since the push began.
+	// rules, if not nil, is the repository with the rules on content and the purges that have come since the push began.
 	rules *cluster.Repo
 	// asked says what the operator's services have been asked, and logged names the rules whose violations have been logged.
 	asked  string

@@ -207,14 +207,15 @@ func (p *push) judgeDeletion(ctx context.Context, u *update) error {
 	return p.ask(ctx, u, &history{update: &rules.Update{}}, moves[0])
 }
 
-// rejudge ends an attempt if a rule that it was not judged by now binds the update. The next attempt goes by that rule too.
-func (p *push) rejudge(repo *cluster.Repo, u *update) error {
-	passed := p.rulesOn(cmp.Or(u.rules, p.Repo), u).Passed()
-	if len(p.rulesOn(repo, u).Unmet(passed)) == 0 {
+// rejudge ends an attempt if a rule that it was not judged by now binds the update, or if it may have taken history that has since
+// been purged. The next attempt goes by the newer settings.
+func (p *push) rejudge(now *cluster.Repo, u *update) error {
+	then := cmp.Or(u.rules, p.Repo)
+	if now.Purges <= then.Purges && len(p.rulesOn(now, u).Unmet(p.rulesOn(then, u).Passed())) == 0 {
 		return nil
 	}
-	u.rules = repo
-	return errAgain
+	u.rules = now
+	return refdb.ErrOutdated
 }
 
 // JudgeUpload refuses a file that a rule keeps out of Git LFS.

@@ -269,7 +269,17 @@ func (j *judgement) file(ctx context.Context, c *change) error {
 }
 
 func overLimit(size, limit int64) string {
-	return fmt.Sprintf("%s bytes, where the limit is %s", humanize.Comma(size), humanize.IBytes(uint64(limit)))
+	return fmt.Sprintf("%s bytes, where the limit is %s", humanize.Comma(size), ShowSize(limit))
+}
+
+// ShowSize writes a limit briefly, but never rounds it.
+func ShowSize(bytes int64) string {
+	for _, text := range []string{humanize.IBytes(uint64(bytes)), humanize.Bytes(uint64(bytes))} {
+		if exact, _ := humanize.ParseBytes(text); exact == uint64(bytes) {
+			return text
+		}
+	}
+	return humanize.Comma(bytes) + " bytes"
 }
 
 // newSecret describes the first secret in a file that none of its earlier versions had.

@@ -1,0 +1,140 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+func (w *world) purge(ref string, keepsRef bool) Holders {
+	w.t.Helper()
+	if !keepsRef && !w.tips[ref].IsZero() {
+		w.remove(ref)
+	}
+	holders, err := RefPurge{
+		Store: w.Store, Catalog: w, Repo: w.Repo, Ref: ref, KeepsRef: keepsRef,
+		RestartPushes: func(context.Context) error { return nil },
+	}.Run(w.t.Context())
+	if err != nil && !errors.Is(err, ErrNothingToPurge) || holders.Unsure != "" {
+		w.t.Fatal(err, holders.Unsure)
+	}
+	return holders
+}
+
+// notePurge gives the gateway new settings, as the API's purge does.
+func (w *world) notePurge() {
+	w.Repo = new(*w.Repo)
+	w.Repo.Purges++
+}
+
+func (w *world) isStored(id object.ID) bool {
+	w.t.Helper()
+	_, found, err := w.Store.NewReader(w.Repo).LocateRoot(w.t.Context(), id)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return found
+}
+
+// Refs are grown, merged, forced and deleted at random, and one is purged. Each ref that reaches its commits must be named, and
+// once all that are named have been purged in turn, no line may give those out. Nothing else may be harmed.
+func TestAPurgeNamesEveryHolderAndHarmsNoOther(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.SetGrace(grace)
+				random, victim := rand.New(rand.NewPCG(seed, 0)), "refs/heads/0"
+				own, all := []object.ID{w.grow(victim, 2)}, []object.ID{w.root, w.tips[victim]}
+				for step := range 14 {
+					ref, other := fmt.Sprint("refs/heads/", random.IntN(5)), all[random.IntN(len(all))]
+					tip := w.tips[ref]
+					switch move := random.IntN(6); {
+					case tip.IsZero() || move == 0:
+						tip = w.client.Commit(pushtest.Files{"step": fmt.Sprint(step)}, other)
+					case move == 1:
+						w.remove(ref)
+						continue
+					case move == 2:
+						w.share(ref)
+						continue
+					default:
+						tip = w.client.Commit(pushtest.Files{"step": fmt.Sprint(step)}, slices.Compact([]object.ID{tip, other})...)
+					}
+					w.Push(ref, tip, w.client.Pack(tip, all...))
+					if w.tips[ref], all = tip, append(all, tip); ref == victim {
+						own = append(own, tip)
+					}
+				}
+				w.startWorker(&process{})
+
+				holders := w.purge(victim, false).Refs
+				for ref, tip := range w.tips {
+					reaches := slices.ContainsFunc(w.client.Reachable(tip), func(id object.ID) bool { return slices.Contains(own, id) })
+					if reaches && !slices.Contains(holders, Holder{Ref: ref}) {
+						t.Errorf("%s reaches the history, and is not among %v", ref, holders)
+					}
+				}
+				w.expectSound()
+				for _, holder := range holders {
+					if holder.Ref == trunk {
+						t.Fatal("trunk was named, and has none of it")
+					}
+					w.purge(holder.Ref, holder.Former)
+				}
+				if i := slices.IndexFunc(own, w.isStored); i >= 0 {
+					t.Errorf("%s is still given out, after purges of %v", own[i], holders)
+				}
+				w.expectSound()
+				time.Sleep(ages)
+				w.expectSound()
+				w.expectClean()
+			})
+		})
+	}
+}
+
+func TestAPushThatBeganBeforeAPurgeCannotBringItsHistoryBack(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.SetGrace(grace)
+		const ref = "refs/heads/leak"
+		secret := w.grow(ref, 1)
+		w.remove(ref)
+		restore, purged := w.Request(ref, object.ID{}, secret, nil), false
+		restore.Recheck = func(context.Context, int64) (*cluster.State, error) { // It has copied the commit by now.
+			if !purged {
+				w.purge(ref, false)
+				w.notePurge()
+			}
+			purged = true
+			return w.State(), nil
+		}
+		if err := w.Pusher.Push(t.Context(), restore)[0].Err; push.ReasonOf(err) != push.Incomplete || !purged {
+			t.Errorf("the restore ended with %v", err)
+		}
+	})
+}
+
+func TestADeltaCannotDrawAPurgedFileOutOfACache(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.SetGrace(time.Hour)
+		const ref = "refs/heads/leak"
+		secret := w.client.Commit(pushtest.Files{"key": pushtest.Text("secret")}, w.root)
+		w.Push(ref, secret, w.client.Pack(secret, w.root))
+		w.tips[ref] = secret
+		w.purge(ref, false)
+		w.notePurge()
+		copied := w.client.Commit(pushtest.Files{"key": pushtest.Text("secret, again")}, w.root)
+		if err := w.Try("refs/heads/copy", copied, w.client.Pack(copied, secret)); err == nil {
+			t.Error("a delta against the purged file was taken")
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/maintain"
+)
+
+// Purge is what became of a ref that was purged.
+type Purge struct {
+	Ref string `json:"ref"`
+	// Deleted is the tip that it had, if the purge deleted it.
+	Deleted object.ID `json:"deleted,omitzero"`
+	maintain.Holders
+}
+
+// purgeRef deletes a ref by the rules of a push, unless only its former history is to go, and then drops all that it has left.
+func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error) {
+	purged.Ref = r.ref()
+	if err := checkRefName(purged.Ref); err != nil {
+		return purged, err
+	}
+	keepsRef := r.query("former") == "true"
+	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, purged.Ref)
+	if err == nil && current.Exists() && !keepsRef {
+		if purged.Ref == r.Repo.Trunk {
+			return purged, conflict("trunk cannot be purged whole; force-push it to before what must go, and then purge with --former")
+		}
+		purged.Deleted = current.Tip
+		_, err = s.swap(ctx, r, Update{Ref: purged.Ref, Old: current.Tip})
+	}
+	if err != nil {
+		return purged, err
+	}
+	purged.Holders, err = maintain.RefPurge{
+		Store: s.ObjectDB, Catalog: s.Catalog, Repo: r.Repo, Ref: purged.Ref, KeepsRef: keepsRef,
+		RestartPushes: func(ctx context.Context) error {
+			if err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error { repo.Purges++; return nil }); err != nil {
+				return err
+			}
+			return s.enforce(ctx)
+		},
+	}.Run(ctx)
+	if errors.Is(err, maintain.ErrNothingToPurge) {
+		return purged, notFound("there is nothing to purge: no history is kept that %s was forced away from or deleted with; check its name", purged.Ref)
+	}
+	slog.Info("a ref was purged", "repo", r.Repo.Name, "ref", purged.Ref, "by", r.Who.Name, "err", err)
+	if err != nil {
+		return purged, unfinished("%s may be purged only in part; run the same command again once every shard is up: %v", purged.Ref, err)
+	}
+	return purged, nil
+}
