@@ -38,6 +38,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [homes](homes.md): Branch owners: building a push where its branch's packs are.
 - [pushed-pack-memory](pushed-pack-memory.md): Checking any pack in bounded memory.
 - [inflate](inflate.md): Why Coppice has an inflater of its own.
+- [rules-on-content](rules-on-content.md): Which commits a rule judges, what that costs, and the alarms for secrets in real histories.
 - [uploads](uploads.md): How a stale clone uploads only its change.
 
 ## The merge queue
@@ -118,6 +119,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.
 - [ageing](ageing.md): Why the tenth minute of a load cost more than the first.
 - [making-room](making-room.md): Whose garbage goes first when the disks fill.
+- [purge-of-a-ref](purge-of-a-ref.md): Dropping one ref's history at once, and naming who else holds it.
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
 - [many-nodes-few-cores](many-nodes-few-cores.md): The calls that a cluster saves when its cores are full.
 - [slow-upkeep](slow-upkeep.md): Why drains, checks and backups missed their limits.

@@ -1,0 +1,56 @@
+# Rules on content
+
+## The problem
+
+In a trial, an agent's token pushed a private key, a file of 120 MB, and an unsigned edit of CI's own files. Nothing could refuse them.
+
+## What to judge
+
+| Option | What it lets through, or costs |
+|---|---|
+| Hang the rules on the connectivity check | It knows no paths, stops at objects that exist, and never visits a deletion. A push to one's own branch first, a rename or a deletion gets past it. |
+| Judge size and secrets once, when an object is first stored | Whether a commit counts as stored depends on which lines the push happens to open, so no outside judge could say what is right. A file that came before the rule, or from an exempt credential, could be landed by anyone. |
+| Judge only the difference between the old tip and the new | An edit and its revert reach trunk, and anyone can then start a branch between the two. |
+| **Judge each commit of `NEW --not OLD TRUNK`, and the tip's paths too** | Chosen. One definition serves every kind of rule and every door, and stock Git can compute it. |
+
+It has two prices. A branch that is made from another branch has that one's commits judged again, up to 10,000 of them. And trunk is trusted,
+since otherwise no one could merge it.
+
+A commit that the merge queue has signed is not trusted in general, though the first design said that it should be: the queue of any unprotected
+branch would then launder an unsigned commit. It passes only a rule that covers every branch.
+
+A cached record of trunk is enough to accept a push, so that rules add no read. A refusal reads trunk and the ref, and judges again.
+
+## Cost
+
+With no rule, a push tests the length of one slice. With rules on size, paths and secrets:
+
+| | No rules | Rules |
+|---|---|---|
+| Reads of the ref store for a push (`BenchmarkRules`: 512,000 files, four of 16 KiB changed) | 1.00 | 1.00 |
+| Allocations | 304 | 362 |
+| Bytes of work charged | 270,000 | 429,000 |
+| Server CPU for a push of `coppice bench`, three nodes, three alternate runs on a busy machine | 7.10, 7.21, 7.11 ms | 7.31, 7.61, 8.24 ms |
+
+The added work was 138,000 bytes among 64 files, and 142,000 among 13,824. A profile of the benchmark gave the rules 0.38 ms. Half of that
+inflates whole blobs a second time, and the search itself runs at 700 MB/s. With stores in memory that is 25% to 75% of the push, and on a real cluster 3% to 16%.
+
+## Secrets
+
+Betterleaks was the first choice. A module that it requires could not be had, so `go mod tidy` failed with it. Its 506 rules are also 900 KB
+of TOML to parse, and it had been measured at 0.3 to 1.0 ms for 20 KiB, which is the whole allowance. So Coppice has its own table of formats that begin
+with a fixed text, and finds them in one pass. It misses passwords, and the tokens of services that the table lacks.
+
+| Searched | Size | Alarms |
+|---|---|---|
+| Git | 83,404 commits, 11.2 GiB read | 2 commits: the private keys of its tests |
+| Django | 35,233 commits, 3.4 GiB | none |
+| etcd | 25,560 commits, 1.1 GiB | 37 commits: private keys of tests and examples |
+| A cache of Go modules | 105,187 files, 2.3 GiB | 219 files, besides 96 of Betterleaks' own: 210 private keys, and 9 tokens in tests' data |
+
+Judged by their paths, all are keys for tests or examples, so 39 of 144,197 commits would have been stopped in vain. No scanner can tell those from real ones. A repository that has such
+keys needs an exempt credential for them. A key that a file already has, or a file that is only moved, raises no alarm.
+
+## Other libraries
+
+`ProtonMail/go-crypto` and `cloudflare/circl` (BSD), `hiddeco/sshsig` (Apache 2.0) and `bmatcuk/doublestar` (MIT) add 1.5 MB to the program, and 0.3 ms to its start.
