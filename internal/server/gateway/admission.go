@@ -125,7 +125,7 @@ func (c *Call) releaseMemory() {
 const anyShard cluster.ShardID = 0
 
 // What a request may step aside to wait for.
-const theBucket, theIndexer = "bucket", "indexer"
+const theBucket, theIndexer, theService = "bucket", "indexer", "service"
 
 type admission struct {
 	refs, guests *admit.Queues[refstore.Key]

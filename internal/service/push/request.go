@@ -56,6 +56,8 @@ type Request struct {
 	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
 	// revision watermark, or fails if the caller's credential no longer stands in it.
 	Recheck func(ctx context.Context, watermark int64) (*cluster.State, error)
+	// AwaitService, if not nil, is called before the operator's service is, so that the caller can give up what others need.
+	AwaitService func(context.Context) error
 	// Quota, if not nil, is charged for each pack that the push stores.
 	Quota Quota
 	// PayForCopies, if not nil, is asked to take over the cost of what the push has copied from other lines, each time that

@@ -188,6 +188,11 @@ func (p *push) ask(ctx context.Context, u *update, h *history, m move) error {
 	if len(services) == 0 || u.asked == question || h.update == nil {
 		return nil
 	}
+	if p.AwaitService != nil {
+		if err := p.AwaitService(ctx); err != nil {
+			return err
+		}
+	}
 	found, err := services.Ask(ctx, p.store.Keys(), rules.Question{
 		Repository: p.Repo.Name, Ref: m.ref, Queue: m.toMerge, Before: m.from, After: m.to, Credential: m.pusher, User: m.user, Pack: p.Pack,
 	}, h.update)

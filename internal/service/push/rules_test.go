@@ -168,8 +168,10 @@ func TestTheOperatorsServiceIsAskedOnceAndFailsClosed(t *testing.T) {
 	try := func(answer int, tip object.ID) error {
 		t.Helper()
 		status.Store(int64(answer))
-		err := gateway.Try(topic, tip, git.Pack(tip, first))
-		if len(questions) != 1 {
+		req, steppedAside := c.Request(topic, c.Record(topic).Tip, tip, git.Pack(tip, first)), false
+		req.AwaitService = func(context.Context) error { steppedAside = len(questions) == 0; return nil }
+		err := gateway.Pusher.Push(t.Context(), req)[0].Err
+		if len(questions) != 1 || !steppedAside {
 			t.Fatalf("it was asked %d times, and the push ended with %v", len(questions), err)
 		}
 		q := <-questions
