@@ -35,7 +35,7 @@ func quotaSetCommand() *cobra.Command {
 	}
 	var asked cluster.Quota
 	cmd.Flags().Float64Var(&asked.PushesPerSecond, "pushes-per-second", 0, "0 is no limit, as for the others, except that a reader then has 10GB a day")
-	bytes := cmd.Flags().String("bytes-per-day", "0", "the `size` of the packs sent, such as 5GB; it also bounds what fetches add to the index")
+	bytes := cmd.Flags().String("bytes-per-day", "0", "the `size` of the packs sent, such as 5GB; it also bounds the names that fetches leave")
 	cmd.Flags().Int64Var(&asked.RefsPerDay, "refs-per-day", 0, "branches and tags created")
 	return printing(cmd, func(args []string) (cluster.Quota, error) {
 		size, err := humanize.ParseBytes(*bytes)

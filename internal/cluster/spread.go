@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// PackNodes returns the nodes that take new packs and index entries, in order of id.
+// PackNodes returns the nodes that take new packs, in order of id.
 func (s *State) PackNodes() []Node { return s.Working(RolePacks) }
 
 // Works reports whether a node takes new work in a role.
@@ -96,7 +96,7 @@ func Rendezvous(nodes []Node, seed uint64, limit int) []Node {
 	return ranked
 }
 
-// mix is the SplitMix64 scrambler. Index entries are placed by it, so it must never change.
+// mix is the SplitMix64 scrambler. Nodes of two releases must rank alike, so it must never change.
 func mix(x uint64) uint64 {
 	x += 0x9e3779b97f4a7c15
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

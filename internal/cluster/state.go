@@ -37,7 +37,7 @@ type Node struct {
 	// Addr is where other nodes call it; URL is where Git clients do.
 	Addr string
 	URL  string
-	// Leaving nodes take no new packs, index entries or shards. Dead ones have been silent for so long
+	// Leaving nodes take no new packs or shards. Dead ones have been silent for so long
 	// that their copies are made again elsewhere.
 	Leaving bool
 	Dead    bool

@@ -18,7 +18,7 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// removalsPerBatch is how many transactions share the calls that delete their packs and index entries.
+// removalsPerBatch is how many transactions share the calls that delete their packs.
 var removalsPerBatch = limit.Of(256, 2)
 
 // A batch has at least minRemovalsPerBatch, if so many are due. The pause after it is at most removeEvery for each.
@@ -161,7 +161,7 @@ func (w *Worker) reclaim(ctx context.Context, grace time.Duration, groups [][]*r
 	return count
 }
 
-// release deletes the index entries and the packs of records that this worker has removed.
+// release deletes the packs and the copies of records that this worker has removed.
 func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 	defer w.dropCopies(ctx, removed)
 	var packs []packstore.Location

@@ -67,7 +67,7 @@ func TestASharedLineOutlivesItsRefUntilNoOneBorrowsIt(t *testing.T) {
 		time.Sleep(ages)
 		w.expectClean()
 		if copies := w.copies(); len(copies) != 1 || w.LinesWith(release) > 0 {
-			t.Errorf("index entries still lead to the release: %d shared lines", len(copies))
+			t.Errorf("the release is still found, or has one of %d copies", len(copies))
 		}
 	})
 }

@@ -30,7 +30,6 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/rules"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/s3"
@@ -73,8 +72,6 @@ type node struct {
 	packNodes   *nodes.Client
 	bucket      atomic.Pointer[s3.Bucket]
 	packs       packstore.Store
-	index       *index.Client
-	indexServer atomic.Pointer[index.Server]
 	refDB       *refdb.DB
 	objectDB    *objectdb.Store
 	worker      atomic.Pointer[maintain.Worker]
@@ -234,7 +231,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding,
 		Peers: cfg.seeds(), Expect: cfg.Expect, AllowOneReplica: cfg.AllowOneReplica, Flags: cfg.Settings(),
 		Secrets: cfg.secrets, Rotating: cfg.rotating(),
-		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Rebuild: n.rebuildProgress, HandingOn: n.handingOn, Disk: n.diskUsage,
+		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Rebuild: n.rebuildProgress, Disk: n.diskUsage,
 		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed, FolderFormat: n.folderFormat, Crowded: n.crowded,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})

@@ -13,7 +13,7 @@ import (
 // The bounds of rebuildPause.
 const minRebuildPause, usualRebuildPause, maxRebuildPause = 200 * time.Millisecond, 10 * time.Second, 5 * time.Minute
 
-// catchUp waits for this node's groups, and gets back the packs and index entries that it should have, so that another's
+// catchUp waits for this node's groups, and gets back the packs that it should have, so that another's
 // disk can go (I8). It waits for those for as long as that is getting somewhere. If not, the node becomes ready and goes
 // on trying, and the cluster's status says so.
 func (n *node) catchUp(running context.Context) error {
@@ -50,8 +50,6 @@ func (n *node) catchUp(running context.Context) error {
 	}
 	n.front.await(catchingUp + " on its packs")
 	<-waiting.Done()
-	n.front.await(catchingUp + " on its part of the index")
-	n.indexServer.Load().AwaitReady(running, rebuild.Patience()) // The index of commits is slow to rebuild.
 	return running.Err()
 }
 
@@ -62,16 +60,9 @@ func (n *node) endRefilling() {
 	}
 }
 
-// stillRebuilding reports whether this node may have packs or index entries to fetch.
+// stillRebuilding reports whether this node may have packs to fetch.
 func (n *node) stillRebuilding() bool {
-	entries := n.indexServer.Load()
-	return n.rebuild.Load() != nil || n.cfg.Roles.Has(cluster.RolePacks) && (entries == nil || !entries.Safe())
-}
-
-// handingOn reports whether this node may hold index entries that belong elsewhere.
-func (n *node) handingOn() bool {
-	entries := n.indexServer.Load()
-	return entries != nil && !entries.Drained()
+	return n.rebuild.Load() != nil || n.cfg.Roles.Has(cluster.RolePacks) && n.disk.Load() == nil
 }
 
 func (n *node) rebuildProgress() *cluster.RebuildProgress {

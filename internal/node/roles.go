@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
@@ -22,7 +21,6 @@ import (
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/webhook"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/relay"
@@ -112,15 +110,14 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	return report
 }
 
-// startPacks reaches the cluster's packs and its index, and keeps a share of them on a pack node.
+// startPacks reaches the cluster's packs, and on a pack node keeps a share of those and of the cache.
 func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
-	n.index = index.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
 		if err := n.noteWiped(); err != nil {
 			return fmt.Errorf("checking the pack store: %w", err)
 		}
-		disk, err := nodes.OpenDisk(n.path("packs"), index.Merger)
+		disk, err := nodes.OpenDisk(n.path("packs"))
 		if err != nil {
 			return fmt.Errorf("opening the pack store: %w", err)
 		}
@@ -133,20 +130,14 @@ func (n *node) startPacks(context.Context) error {
 		nodes.Serve(n.server, disk, n.packNodes)
 		cache.Serve(n.server)
 		migrate.ServeOldIndex(n.server, disk.DB())
-		entries := index.Serve(n.server, disk.DB(), n.index, n.catalog.Newcomer())
-		n.indexServer.Store(entries)
-		disk.OnCut(entries.Distrust)
-		n.closeDisk = func() {
-			entries.Close()
-			disk.Close()
-		}
+		n.closeDisk = func() { disk.Close() }
+		n.background(func(ctx context.Context) {
+			if n.awaitMigration(ctx) == nil {
+				background.Note(ctx, "delete_old_index", migrate.DeleteOldIndex(ctx, disk.DB()))
+			}
+		})
 	}
 	n.sideloads.open(n.disk.Load(), n.wiped)
-	n.onStop(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		n.index.Flush(ctx)
-	})
 	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket.Load()}
 	relayed := &relay.Store{Store: tiers, Calls: n.client, Catalog: n.catalog, Self: n.self}
 	packs, err := packstore.NewCache(relayed, packstore.CacheConfig{
@@ -179,7 +170,6 @@ func (n *node) openRepositories(context.Context) error {
 	}
 	n.refDB = refdb.New(n.refs, cache.NewClient(n.client, n.catalog), n.catalog)
 	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.cfg.CacheMemoryMiB<<20/3)
-	n.objectDB.Index = n.index
 	n.objectDB.Keys = n.catalog.Keys
 	n.objectDB.TakeShortcuts(encoded.New(scratch, n.cfg.CheckoutDiskMiB<<20))
 	n.objectDB.ConfirmPack = n.packNodes.Confirm

@@ -20,7 +20,7 @@ import (
 // storedParts has a function for each kind of thing that users store. It is called while an earlier release runs, and returns
 // the check to be made after the upgrade. Both happen in this order.
 var storedParts = []func(*oldSite) (check func()){
-	trunkInTheBucket, archivedLogs, branchesAndTags, ownUnlistedBranches, fleets, refLogs, landings, resentLandings,
+	trunkInTheBucket, archivedLogs, branchesAndTags, ownUnlistedBranches, fetchedNames, fleets, refLogs, landings, resentLandings,
 	policies, tokens, sshKeys, settingsAndQuotas,
 }
 
@@ -183,6 +183,21 @@ func ownUnlistedBranches(s *oldSite) func() {
 			listed := gittest.New(s.t).Run("ls-remote", s.GitURL(2, user, demo), "agents/*")
 			s.requireSame("the unlisted branches that "+user+" is shown", listed, tip+"\trefs/heads/agents/"+user)
 		}
+	}
+}
+
+// A reviewer's plain fetch must go on following a branch that it once fetched by name, and must not prune it.
+func fetchedNames(s *oldSite) func() {
+	const branch = "agents/reviewed"
+	author, reviewer := s.clone("author"), s.clone("reviewer")
+	change(author, "draft")
+	author.Run("push", "origin", "HEAD:refs/heads/"+branch)
+	reviewer.Run("fetch", "origin", branch)
+	return func() {
+		tip := change(author, "revised")
+		author.Run("push", "origin", "HEAD:refs/heads/"+branch)
+		reviewer.Run("fetch", "--prune", "origin")
+		s.requireSame("the reviewer's copy of the branch", reviewer.Run("rev-parse", "origin/"+branch), tip)
 	}
 }
 

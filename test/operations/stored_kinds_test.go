@@ -38,7 +38,7 @@ var storedKinds = []struct {
 		own, other := s.pushChange(agent, "ann", "refs/heads/agents/ann"), s.pushChange(agent, "bob", "refs/heads/agents/bob")
 		return func() {
 			s.requireSame("Ann's listing", agent.Run("ls-remote", s.url("ann"), "agents/*"), own+"\trefs/heads/agents/ann")
-			gittest.New(s.t).Run("fetch", s.url("ci"), other) // by the index
+			gittest.New(s.t).Run("fetch", s.url("ci"), other) // by its id
 		}
 	}},
 	{"undo", func(s *stocked) func() {

@@ -208,7 +208,7 @@ var (
 	// background matches the methods that nodes call by the clock. The indexer also writes to the index and reads packs,
 	// so a request's own writes and reads are counted apart.
 	background = regexp.MustCompile(
-		`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.(digests|put)|\w+\.report|group\.\w+|raft\.\w+|packs\.room|refs\.stats|packs\.read)$`)
+		`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|\w+\.report|group\.\w+|raft\.\w+|packs\.room|refs\.stats|packs\.read)$`)
 )
 
 // totals sums the counters of all the nodes.

@@ -49,7 +49,6 @@ type Config struct {
 	Ready        func() bool
 	Rebuilding   func() bool
 	Rebuild      func() *cluster.RebuildProgress
-	HandingOn    func() bool
 	Stopping     func() bool
 	FolderFormat func() int
 	DiskFailed   func() bool

@@ -10,8 +10,6 @@ import (
 type Balancing struct {
 	Members int `json:"members"`
 	Slots   int `json:"slots"`
-	// IndexNodes still hold index entries that belong elsewhere.
-	IndexNodes int `json:"index_nodes"`
 	// PackBytes would even out the disks.
 	PackBytes int64 `json:"pack_bytes"`
 }
@@ -20,9 +18,6 @@ func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
 	l := newLayout(state)
 	b := Balancing{Members: len(l.nextMoves(groupsOf(state), func(move) bool { return true })), Slots: slotsToMove(state)}
 	for _, pong := range pongs {
-		if pong != nil && pong.HandingOn {
-			b.IndexNodes++
-		}
 		if pong != nil {
 			b.PackBytes += pong.Store.BytesToMove
 		}
@@ -35,7 +30,6 @@ func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
 	}
 	add(b.Members, "%d of the groups' members")
 	add(b.Slots, "%d of the slots")
-	add(b.IndexNodes, "index entries from %d of the nodes")
 	add(int((b.PackBytes+1<<20-1)>>20), "%d MiB of packs")
 	s.Balancing, s.Balanced = b, len(left) == 0 && !l.wantsShard()
 	if len(left) > 0 && s.Health == Healthy {

@@ -15,7 +15,6 @@ type pong struct {
 	Process    string
 	Ready      bool
 	Rebuilding bool
-	HandingOn  bool
 	Stopping   bool
 	Leaving    bool
 	// Trouble is why a node that has caught up is not ready.
@@ -56,7 +55,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
-		HandingOn: cfg.HandingOn != nil && cfg.HandingOn(), Full: cfg.Host.IsFull(),
+		Full: cfg.Host.IsFull(),
 	}
 	if cfg.FolderFormat != nil {
 		reply.Formats = formats{Folder: cfg.FolderFormat(), Newest: cluster.NewestFormat}
@@ -93,9 +92,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	return reply, nil
 }
 
-// emptied reports whether a leaving node is in no group, and has handed on its index entries.
+// emptied reports whether a leaving node is in no group, and is not rebuilding.
 func (p *pong) emptied() bool {
-	return p != nil && p.Leaving && !p.Rebuilding && !p.HandingOn && p.Members == 0
+	return p != nil && p.Leaving && !p.Rebuilding && p.Members == 0
 }
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {

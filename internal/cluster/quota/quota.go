@@ -1,6 +1,6 @@
 // Package quota limits a credential's pushes a second, and its bytes and new refs a day. The limit on bytes also
-// binds, separately, what its fetches add to the index. Though no quota is set, every credential's large copies are
-// limited, and so is what a reader adds to the index.
+// binds, separately, the names that its fetches leave. Though no quota is set, every credential's large copies are
+// limited, and so are a reader's names.
 //
 // Each limit is a leaky bucket. A gateway decides from its own copy of the bucket. Once a second it tells one gateway,
 // the tally, what it has added, and learns the level for the whole cluster. So a credential can pass a limit by what each
@@ -33,7 +33,7 @@ const (
 	Pushes Resource = iota
 	Bytes
 	Refs
-	// Notes are the bytes of new entries in the index, under keys that a client can invent.
+	// Notes are the bytes of new names and notes, under keys that a client can invent.
 	Notes
 	// Copies are the bytes that pushes have the server copy from one line to another, beyond their own budgets.
 	Copies

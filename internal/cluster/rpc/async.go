@@ -40,7 +40,6 @@ func (out *outbound) tryAsync(m Method, req []byte, done func([]byte, error)) bo
 	if !out.connected() {
 		return false
 	}
-	out.takeRiders()
 	id := out.expect(awaited{done, uptime()})
 	if out.link.dead.Err() == nil && out.link.offer(frame{kind: frameAsync, id: id, method: m, body: req}) == nil {
 		return true

@@ -56,26 +56,6 @@ func (d Detour) Call(ctx context.Context, addr string, m Method, req []byte) ([]
 	return reply, failure
 }
 
-// Start is Call as a Starter.
-func (d Detour) Start(addr string, m Method, req []byte, done func(reply []byte, err error)) {
-	if !d.Client.Alive(addr) {
-		go func() { done(d.Call(context.Background(), addr, m, req)) }()
-		return
-	}
-	d.Client.Start(addr, m, req, func(reply []byte, err error) {
-		if isAnswer(err) {
-			done(reply, err)
-			return
-		}
-		go func() {
-			if d.blamesLink(addr, err) {
-				reply, err = d.Relay(context.Background(), addr, m, req)
-			}
-			done(reply, err)
-		}()
-	})
-}
-
 // Relay makes a call through other nodes only. It fails at once if they too know the peer to be down.
 func (d Detour) Relay(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
 	call, tried := message.Encode((&relayedCall{addr, m, req}).fields), 0

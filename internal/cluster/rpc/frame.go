@@ -24,7 +24,6 @@ const (
 	framePong
 	frameAsync    // a call that is never cancelled
 	framePanicked // the handler stopped part of the way through
-	frameRider    // a call whose reply waits for the next frame
 )
 
 // frame is one message on a connection, after its length in four bytes. Only a call has a method and a

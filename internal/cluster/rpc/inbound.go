@@ -35,7 +35,7 @@ func (in *inbound) serve() error {
 			return err
 		}
 		switch f.kind {
-		case frameCall, frameAsync, frameRider:
+		case frameCall, frameAsync:
 			if err := in.answer(f); err != nil {
 				return err
 			}
@@ -64,10 +64,6 @@ func (in *inbound) answer(call frame) error {
 		reply = refusal(errBusy)
 	}
 	reply.id, reply.lag = call.id, in.lag()
-	if call.kind == frameRider {
-		in.link.hold(reply)
-		return nil
-	}
 	return in.link.send(in.link.dead, reply)
 }
 

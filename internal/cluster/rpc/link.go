@@ -38,7 +38,6 @@ type link struct {
 
 	mu    sync.Mutex
 	queue *[]byte       // nil when empty
-	held  []byte        // riders and their replies, which go before the next frame
 	room  chan struct{} // if senders are waiting: closed when the queue is taken
 }
 
@@ -111,7 +110,7 @@ func (l *link) offer(f frame) <-chan struct{} {
 		return l.room
 	}
 	f.count = l.peer.count()
-	*l.queue, l.held = f.appendTo(append(*l.queue, l.held...)), l.held[:0]
+	*l.queue = f.appendTo(*l.queue)
 	return nil
 }
 

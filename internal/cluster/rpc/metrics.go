@@ -6,9 +6,6 @@ import (
 )
 
 var (
-	ridersServed = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_rpc_riders_total", Help: "Messages that came in the packets of other calls, and were answered in those of other replies.",
-	})
 	connections = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_rpc_connections",
 		Help: "Connections that this node has open to others.",

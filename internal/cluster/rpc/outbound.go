@@ -200,7 +200,6 @@ func (out *outbound) call(ctx context.Context, m Method, req []byte) ([]byte, er
 	}
 	var reply []byte
 	ended := make(chan error, 1)
-	out.takeRiders()
 	call := frame{kind: frameCall, method: m, body: req, id: out.expect(awaited{sent: uptime(), done: func(body []byte, err error) {
 		reply = body
 		ended <- err

@@ -19,9 +19,6 @@ const (
 
 // peer is what a Client knows about one address.
 type peer struct {
-	// board, if set, has riders for the next call.
-	board atomic.Pointer[func(Starter)]
-
 	client *Client
 	addr   string
 	// down is set when a connection fails, and cleared when one is made.

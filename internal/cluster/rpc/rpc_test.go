@@ -69,40 +69,6 @@ func TestARecycledReplyIsNeverAnotherCalls(t *testing.T) {
 	calls.Wait()
 }
 
-func TestARiderCostsNoWriteOfItsOwn(t *testing.T) {
-	const calls = 50
-	client, server, port := pair(t)
-	server.HandleInline("ride", func(_ context.Context, req []byte) ([]byte, error) { return req, nil })
-	client.Call(t.Context(), port.Addr, "echo", nil)
-	before, replies := port.Writes.Load(), make(chan string, calls)
-	for i := range calls {
-		client.BeforeNextCall(port.Addr, func(start rpc.Starter) {
-			start(port.Addr, "ride", fmt.Append(nil, i), func(reply []byte, _ error) { replies <- string(reply) })
-		})
-		if _, err := client.Call(t.Context(), port.Addr, "echo", nil); err != nil || len(replies) != 1 || <-replies != fmt.Sprint(i) {
-			t.Fatalf("rider %d was not answered with its call: %v", i, err)
-		}
-	}
-	if writes := port.Writes.Load() - before; writes > calls*3/2 {
-		t.Errorf("%d replies took %d writes", calls, writes)
-	}
-}
-
-func TestARiderIsAnsweredThoughItsCallIsNot(t *testing.T) {
-	client, server, port := pair(t)
-	server.HandleInline("ride", func(context.Context, []byte) ([]byte, error) { return nil, nil })
-	server.Handle("poll", func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, nil })
-	client.Call(t.Context(), port.Addr, "echo", nil)
-	answered := make(chan error, 1)
-	client.BeforeNextCall(port.Addr, func(start rpc.Starter) {
-		start(port.Addr, "ride", nil, func(_ []byte, err error) { answered <- err })
-	})
-	client.Start(port.Addr, "poll", nil, func([]byte, error) {})
-	if err := <-answered; err != nil {
-		t.Error(err)
-	}
-}
-
 func TestRepliesThatWaitTogetherAreWrittenTogether(t *testing.T) {
 	client, server, port := pair(t)
 	const n = 200

@@ -257,11 +257,7 @@ func (s *Server) answer(ctx context.Context, call frame) frame {
 		return refusal(errClosed)
 	}
 	defer s.running.Done()
-	if call.kind == frameRider {
-		ridersServed.Inc()
-	} else {
-		h.(*handler).calls.Inc()
-	}
+	h.(*handler).calls.Inc()
 	reply, err := h.(*handler).guarded(ctx, req)
 	if errors.Is(err, panics.ErrPanic) {
 		return frame{kind: framePanicked, body: []byte(err.Error())}

@@ -25,17 +25,15 @@ import (
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/ahead"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
-// Store is the three stores of a cluster, and a cache of objects. It is safe for concurrent use.
+// Store is a cluster's two stores and its cache, and this node's cache of objects. It is safe for concurrent use.
 type Store struct {
 	RefDB *refdb.DB
 	Packs packstore.Store
-	Index index.Store
 	Cache cache.Cache
 	// Keys returns the cluster's keys, with which a repository's landings are signed and its webhooks opened.
 	Keys func() auth.Keys

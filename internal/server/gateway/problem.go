@@ -18,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/browse"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
@@ -98,7 +97,7 @@ func problemFrom(err error) *Problem {
 	if forgotten, ok := errors.AsType[*advertise.ForgottenError](err); ok {
 		return &Problem{http.StatusConflict, forgotten.Error()}
 	}
-	isOutage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, index.ErrUnavailable)
+	isOutage := errors.Is(err, refstore.ErrUnavailable)
 	switch {
 	case errors.Is(err, catalog.ErrRevoked):
 		return errRevoked
@@ -142,7 +141,7 @@ func problemFrom(err error) *Problem {
 		return Problemf(http.StatusServiceUnavailable,
 			"the bucket that holds this history cannot be reached, and nothing was changed; try again shortly")
 	case errors.Is(err, refstore.ErrUnavailable), errors.Is(err, refstore.ErrPartial), errors.Is(err, packstore.ErrUnavailable),
-		errors.Is(err, index.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+		errors.Is(err, context.DeadlineExceeded):
 		return Problemf(http.StatusServiceUnavailable,
 			"part of the cluster cannot be reached, and nothing was changed; try again shortly")
 	case errors.Is(err, packstore.ErrGone): // No one has marked it as lost yet.

@@ -33,14 +33,14 @@ func TestAFetchOfWhatWasJustListedByNameReadsAtMostOneRecord(t *testing.T) {
 			}}
 			s.command(func(w *protocol.Writer) { listing.Write(w, nil) })
 
-			refs, lookups := c.Refs.Counts(), c.Index.Counts()
+			refs, lookups := c.Refs.Counts(), c.Cache.Counts()
 			fetch := protocol.FetchRequest{Wants: []object.ID{tip}, Haves: []object.ID{s.First}, NoProgress: true}
 			if answer := s.command(fetch.Write); !strings.Contains(answer, "PACK") {
 				t.Fatalf("the answer for %s was %q", branch, answer)
 			}
 			reads, lists := c.Refs.Counts().Reads-refs.Reads, c.Refs.Counts().Lists-refs.Lists
-			if gets := c.Index.Counts().Gets - lookups.Gets; reads != wantReads || lists+gets > 0 {
-				t.Errorf("%s took %d reads, %d listings and %d lookups in the index", branch, reads, lists, gets)
+			if gets := c.Cache.Counts().Gets - lookups.Gets; reads != wantReads || lists+gets > 0 {
+				t.Errorf("%s took %d reads, %d listings and %d lookups in the cache", branch, reads, lists, gets)
 			}
 		}
 	})

@@ -72,7 +72,7 @@ func TestSmallFetchReadsOneRecordAndFewBlocks(t *testing.T) {
 	// The second record is trunk's, if its copy has just grown old.
 	reads := w.Refs.Counts().Reads - refs.Reads
 	if reads > 2 || w.Cache.Counts() != lookups || w.Refs.Counts().Lists != refs.Lists {
-		t.Errorf("it took %d reads of records, or a call to the index, or a listing", reads)
+		t.Errorf("it took %d reads of records, or a call to the cache, or a listing", reads)
 	}
 	if blocks := w.Packs.Counts().Blocks - packs.Blocks; blocks > 12 {
 		t.Errorf("it read %d blocks", blocks)

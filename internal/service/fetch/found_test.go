@@ -323,7 +323,7 @@ func TestUnlistedCommitIsFoundThoughItsIndexEntryIsLost(t *testing.T) {
 	w.reconnect(w.Packs)
 	want := func() { w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{inner}}) }
 	want()
-	w.withoutListings(want) // The first search has mended the index.
+	w.withoutListings(want) // The first search has told the cache.
 }
 
 func TestRefusedPushesDoNotCrowdACommitOutOfTheIndex(t *testing.T) {

@@ -230,7 +230,7 @@ func TestOneCredentialCannotTakeEveryLongScan(t *testing.T) {
 	})
 }
 
-// The index has no entry for a commit that was pushed to trunk.
+// The cache has no entry for a commit that was pushed to trunk.
 func TestATipThatTrunkOnceHadIsFoundWithoutASearchOfTrunksFormerLines(t *testing.T) {
 	const forces = 40
 	w := newWorld(t, 0)

@@ -9,7 +9,7 @@
 //	Keep    bytes in memory until the request ends, however long it waits for its client or a queue
 //	Write   bytes stored
 //
-// The stores draw on it for whatever is read from them: refs and scans (refstore.Metered), the index, lookups, inflation and deltas
+// The stores draw on it for whatever is read from them: refs and scans (refstore.Metered), lookups, inflation and deltas
 // (objectdb), and each object's content (Load). Other code pays only for memory, and for work that reads nothing.
 //
 // Each call fails once its part is spent or the context is done, which ends the work. Bytes that the

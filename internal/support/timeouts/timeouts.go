@@ -99,16 +99,6 @@ var (
 	Optional time.Duration
 )
 
-// The index.
-var (
-	// A read does without the replicas that are down after IndexDown. After IndexSlow, a read does without
-	// any replica, and a write turns to a fallback replica.
-	IndexDown time.Duration
-	IndexSlow time.Duration
-	// IndexCall bounds the wait for nodes that answer pings but whose disks hang.
-	IndexCall time.Duration
-)
-
 func init() { SetRoundTrip(DefaultRoundTrip) }
 
 // SetRoundTrip derives every timeout. A process calls it before it starts anything that reads one.
@@ -152,7 +142,4 @@ func SetRoundTrip(roundTrip time.Duration) {
 	SilentQueue = 900*ms + 8*extra
 	Optional = 250*ms + 3*extra
 
-	IndexDown = 100*ms + 3*extra
-	IndexSlow = 2000*ms + 8*extra
-	IndexCall = 5000*ms + 16*extra
 }

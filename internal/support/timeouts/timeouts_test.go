@@ -30,7 +30,6 @@ func TestTimeoutsStayInOrderAtEveryRoundTrip(t *testing.T) {
 			"a silent owner is given up sooner":                       {trip, ForwardToSilent, Forward},
 			"a queue outlasts an election":                            {Silence, SilentQueue, Quorum, Queue},
 			"optional work has time for two trips":                    {2 * trip, Optional, Forward},
-			"the index does without the down, then the slow":          {trip, IndexDown, MaxHedge, IndexSlow, IndexCall},
 		} {
 			for i := 1; i < len(rising); i++ {
 				if rising[i-1] >= rising[i] {

@@ -21,7 +21,6 @@ import (
 	"coppice.dev/coppice/internal/repo/snapshot"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -29,11 +28,10 @@ import (
 // Trunk is the trunk of a Cluster's repository.
 const Trunk = "refs/heads/main"
 
-// Cluster is the three stores in memory, with one repository that has no rules, and one gateway.
+// Cluster is the stores and the cache in memory, with one repository that has no rules, and one gateway.
 type Cluster struct {
 	Refs  *refstore.Memory
 	Packs *packstore.Memory
-	Index *index.Memory
 	Cache *cache.Memory
 	Repo  *cluster.Repo
 
@@ -49,7 +47,7 @@ type Cluster struct {
 // NewCluster returns an empty Cluster.
 func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
-		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Index: index.NewMemory(), Cache: cache.NewMemory(),
+		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Cache: cache.NewMemory(),
 		Repo: &cluster.Repo{
 			ID: 1, Name: "demo", Trunk: Trunk, LandingKey: cluster.LandingKey{Salt: rand.Text()}, Listing: cluster.NewRepo("").Listing,
 		},
@@ -72,7 +70,6 @@ func (c *Cluster) RunIndexer() { c.Refs.Roots = c.Store.RootReader() }
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
 	other.Store = objectdb.NewStore(refdb.New(refs, c.Cache, c), packs, 64<<20)
-	other.Store.Index = c.Index
 	other.Store.Keys = func() auth.Keys { return c.keys }
 	other.Store.TakeShortcuts(encoded.New(c.t.TempDir(), encoded.DefaultBytes))
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})

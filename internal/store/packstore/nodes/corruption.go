@@ -49,15 +49,9 @@ func (d *Disk) containCorruption(ctx context.Context) {
 			slog.Error("dropping a corrupt part of the pack store, to be rebuilt from other nodes",
 				"error", errors.Join(info.Details, err))
 			d.scrubSoon()
-			if tell := d.onCut.Load(); tell != nil {
-				(*tell)()
-			}
 		}
 	}
 }
-
-// OnCut names what to call each time that a corrupt part of DB has been dropped.
-func (d *Disk) OnCut(tell func()) { d.onCut.Store(&tell) }
 
 func (d *Disk) cutOut(ctx context.Context, table pebble.DataCorruptionInfo) error {
 	d.changing.Lock()

@@ -21,7 +21,7 @@ import (
 // What a Disk's folder holds.
 const (
 	formatFile  = "FORMAT"
-	pebbleDir   = "pebble"   // the list of copies, and package index's entries
+	pebbleDir   = "pebble"   // the list of copies
 	segmentsDir = "segments" // small packs
 	filesDir    = "files"    // large packs
 	uploadsDir  = "uploads"  // large packs that are still arriving
@@ -64,7 +64,6 @@ type Disk struct {
 	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
 	corrupt chan pebble.DataCorruptionInfo
 	suspect chan struct{}
-	onCut   atomic.Pointer[func()]
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -74,10 +73,10 @@ type Disk struct {
 // that is down. Otherwise they would copy the same packs, one to a call, and crowd out the quicker way.
 func (d *Disk) SetRefilling(refilling bool) { d.refilling.Store(refilling) }
 
-// OpenDisk opens or creates a Disk. Its Pebble is shared with package index; merger is that package's, or nil.
-func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
+// OpenDisk opens or creates a Disk.
+func OpenDisk(dir string) (*Disk, error) {
 	d := &Disk{dir: dir, corrupt: make(chan pebble.DataCorruptionInfo, 1), suspect: make(chan struct{}, 1)}
-	if err := d.open(merger); err != nil {
+	if err := d.open(); err != nil {
 		return nil, fmt.Errorf("opening the pack store in %s: %w", dir, err)
 	}
 	// Uploads are expired only now, under the lock on the folder.

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// version numbers all that a Disk's folder holds, the cluster's index included.
+// version numbers all that a Disk's folder holds.
 const version = 2
 
 // formatLine has a checksum, so that a flipped bit is not taken for a newer version.
@@ -23,7 +23,7 @@ func formatLine(version int) string {
 	return fmt.Sprintf("%s %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 }
 
-func (d *Disk) open(merger *pebble.Merger) (err error) {
+func (d *Disk) open() (err error) {
 	for _, dir := range []string{segmentsDir, filesDir, uploadsDir} {
 		if err := os.MkdirAll(d.path(dir), 0o700); err != nil {
 			return err
@@ -33,7 +33,7 @@ func (d *Disk) open(merger *pebble.Merger) (err error) {
 		return err
 	}
 	if err = d.checkFormat(); err == nil {
-		err = d.openPebble(merger)
+		err = d.openPebble()
 	}
 	if err == nil {
 		if err = d.openSegments(); err != nil {
@@ -69,12 +69,11 @@ func (d *Disk) checkFormat() error {
 	return nil
 }
 
-// openPebble treats a Pebble that is too damaged to open as lost. Packs are then found again in their
-// files, and other nodes rebuild the index entries.
-func (d *Disk) openPebble(merger *pebble.Merger) error {
+// openPebble treats a Pebble that is too damaged to open as lost. Packs are then found again in their files.
+func (d *Disk) openPebble() error {
 	damaged := func() (bool, error) {
 		var err error
-		d.db, err = pebble.Open(d.path(pebbleDir), d.pebbleOptions(merger))
+		d.db, err = pebble.Open(d.path(pebbleDir), d.pebbleOptions())
 		// What the system refuses, such as for want of space or permission, an operator can mend.
 		errno, refused := errors.AsType[syscall.Errno](err)
 		return err != nil && (!refused || errno == syscall.ENOENT), err

@@ -14,7 +14,7 @@ import (
 )
 
 func TestTheIndexsLogsTakeRoomOnlyAsTheyAreWritten(t *testing.T) {
-	d, err := OpenDisk(t.TempDir(), pebble.DefaultMerger)
+	d, err := OpenDisk(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +38,7 @@ func TestTheIndexsLogsTakeRoomOnlyAsTheyAreWritten(t *testing.T) {
 
 func TestACommitThatFindsTheDiskFullEndsOnceThereIsRoom(t *testing.T) {
 	dir, key, value := spacetest.SmallDisk(t, 8), []byte("key"), bytes.Repeat([]byte("0123456"), 10_000)
-	d, err := OpenDisk(dir, pebble.DefaultMerger)
+	d, err := OpenDisk(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func TestACommitThatFindsTheDiskFullEndsOnceThereIsRoom(t *testing.T) {
 	if err := errors.Join(d.db.Set(key, value, pebble.Sync), d.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if d, err = OpenDisk(dir, pebble.DefaultMerger); err != nil {
+	if d, err = OpenDisk(dir); err != nil {
 		t.Fatal(err)
 	}
 	defer d.Close()

@@ -291,7 +291,7 @@ func TestTheChunksOfAWriteOrACopyDoNotWaitForEachOther(t *testing.T) {
 func TestANewerFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	os.WriteFile(filepath.Join(dir, "FORMAT"), []byte(nodes.FormatLine(3)), 0o600)
-	if _, err := nodes.OpenDisk(dir, nil); err == nil || !strings.Contains(err.Error(), "upgrade") {
+	if _, err := nodes.OpenDisk(dir); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("got %v", err)
 	}
 }

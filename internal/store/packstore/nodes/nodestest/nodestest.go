@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
@@ -21,9 +19,8 @@ type Config struct {
 	// Zones has a letter for each node: "aab" is three nodes in two zones.
 	Zones    string
 	Replicas int
-	// Merger is for each node's Pebble. Also, if set, starts more on a node and returns how to stop it.
-	Merger *pebble.Merger
-	Also   func(*Cluster, *Node) (stop func())
+	// Also, if set, starts more on a node and returns how to stop it.
+	Also func(*Cluster, *Node) (stop func())
 }
 
 // Cluster is some pack nodes, and their catalog.
@@ -101,7 +98,7 @@ func (c *Cluster) Node(id cluster.NodeID) *Node { return c.Nodes[id-1] }
 func (n *Node) Start() {
 	c, creds := n.cluster, rpctest.Credentials(n.cluster.t)
 	var err error
-	if n.Disk, err = nodes.OpenDisk(n.Dir, c.config.Merger); err != nil {
+	if n.Disk, err = nodes.OpenDisk(n.Dir); err != nil {
 		c.t.Fatal(err)
 	}
 	n.Server = rpc.NewServer(creds)
