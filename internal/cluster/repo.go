@@ -135,8 +135,8 @@ type TrunkCopy struct {
 // maxFormerTrunks bounds FormerTrunks (I7).
 const maxFormerTrunks = 16
 
-// RetireTrunk remembers the ref that is about to stop being trunk. None is ever forgotten, since the index does not
-// lead to a trunk's commits.
+// RetireTrunk remembers the ref that is about to stop being trunk. None is ever forgotten, since no shard's table
+// leads to a trunk's commits.
 func (r *Repo) RetireTrunk() error {
 	if slices.Contains(r.FormerTrunks, r.Trunk) {
 		return nil

@@ -194,7 +194,7 @@ func (r *Reader) openBases(ctx context.Context, bases []line.Base, f line.Fronti
 }
 
 func (r *Reader) readBase(ctx context.Context, base line.Base) (*line.Line, error) {
-	record, err := r.RefDB.Base(ctx, r.Repo.ID, base)
+	record, err := r.RefDB.RecentBase(ctx, r.Repo.ID, base)
 	if errors.Is(err, refdb.ErrNoLine) {
 		// Only a borrower that has itself been reclaimed can outlive its base.
 		err = fmt.Errorf("%w: %w", packstore.ErrGone, err)

@@ -70,7 +70,7 @@ func (l *Line) isLongTrunk() bool {
 
 // trunkLine returns nil if no recent copy is to be had.
 func (r *Reader) trunkLine(ctx context.Context) *line.Line {
-	if trunk, err := r.RefDB.Trunk(ctx, r.Repo); err == nil && trunk.Exists() {
+	if trunk, err := r.RefDB.RecentTrunk(ctx, r.Repo); err == nil && trunk.Exists() {
 		return trunk.Line
 	}
 	return nil

@@ -24,14 +24,14 @@ func TestCallersThatComeTogetherDoNotGoByAnOldCopy(t *testing.T) {
 		c := pushtest.NewCluster(t)
 		must(t, move(c, pushtest.Trunk, 1))
 		idle := c.Gateway(distant{c.Refs}, c.Packs).Store.RefDB
-		_, err := idle.Trunk(t.Context(), c.Repo)
+		_, err := idle.RecentTrunk(t.Context(), c.Repo)
 		must(t, err)
 		must(t, move(c, pushtest.Trunk, 2))
 		time.Sleep(3 * time.Hour)
 		var callers sync.WaitGroup
 		for range 8 {
 			callers.Go(func() {
-				if r, err := idle.Trunk(t.Context(), c.Repo); err != nil || r.Tip[0] != 2 {
+				if r, err := idle.RecentTrunk(t.Context(), c.Repo); err != nil || r.Tip[0] != 2 {
 					t.Errorf("a caller got a record that is hours old (%v)", err)
 				}
 			})

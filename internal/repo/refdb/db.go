@@ -130,9 +130,9 @@ func (db *DB) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Recor
 	return records[0], errs[0]
 }
 
-// ReadLocal returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
+// ReadStale returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
 // copy. It may be stale, and so is good only as the From of an Update.
-func (db *DB) ReadLocal(repo cluster.RepoID, ref string) *Record {
+func (db *DB) ReadStale(repo cluster.RepoID, ref string) *Record {
 	e, ok := db.store.ReadLocal(refKey(repo, ref))
 	if !ok {
 		return nil
@@ -235,24 +235,19 @@ func ByPeeled(a, b Tip) int { return a.Peeled.Compare(b.Peeled) }
 
 // Tips reads the current tips of refs, in one trip to each shard.
 func (db *DB) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
-	return db.tips(ctx, repo, refs, refstore.Query{})
+	return db.tips(ctx, repo, refs, false)
 }
 
 // TipsInReach is Tips, but does not wait for a shard that is down.
 func (db *DB) TipsInReach(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
-	return db.tips(ctx, repo, refs, refstore.Query{Partial: true})
+	return db.tips(ctx, repo, refs, true)
 }
 
-// TipsByPeer is Tips through another gateway, for refs of a shard that this node cannot reach.
-func (db *DB) TipsByPeer(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
-	return db.tips(ctx, repo, refs, refstore.Query{ByPeer: true})
-}
-
-func (db *DB) tips(ctx context.Context, repo cluster.RepoID, refs []string, like refstore.Query) []Tip {
+func (db *DB) tips(ctx context.Context, repo cluster.RepoID, refs []string, partial bool) []Tip {
 	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))
 	for i, ref := range refs {
 		queries[i], cached[i] = db.query(refKey(repo, ref), HeadBytes)
-		queries[i].ByPeer, queries[i].Partial = like.ByPeer, like.Partial
+		queries[i].Partial = partial
 	}
 	tips, seen := make([]Tip, len(refs)), db.epoch()
 	for i, result := range db.store.Read(ctx, queries...) {

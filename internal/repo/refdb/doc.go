@@ -3,10 +3,16 @@
 //
 // It guarantees that:
 //
-//   - a tip is read linearizably (I4), except by ReadLocal, Trunk, Base and RecentSharedLines, which return copies;
+//   - a tip is read linearizably (I4), unless the name of the read says otherwise;
 //   - an update has one commit point (I3). It is applied, or certainly not, or reported as unknown;
 //   - the refs x and x/y never exist together;
 //   - a swap that takes packs out of a ref's record puts them in a pin, so readers have the grace period.
+//
+// # How fresh a read is
+//
+//	Read, Tips, Line, List    current: it has every update that was acknowledged before the call
+//	Recent..., Cached...      up to a second old, or older while its shard is slow or down; for trunk and other shared lines
+//	ReadStale                 of any age, from this node's own member; only for a swap to check
 //
 // # The writer's half of the fence
 //

@@ -93,7 +93,7 @@ func TestTheCopyOfAWriteThatARecoveryUndidIsReplaced(t *testing.T) {
 	c.Recover()
 	recovered := c.Gateway(rolledBack{c.Refs, kept}, c.Packs).Store.RefDB
 	must(t, recovered.RenewCopies(t.Context(), []refstore.Key{kept.Key}, refstore.Fence{Lines: recovered.Recovered()}))
-	if r, err := c.Gateway(trunkDown{c.Refs}, c.Packs).Store.RefDB.Trunk(t.Context(), c.Repo); err != nil || r.Tip != kept.Tip {
+	if r, err := c.Gateway(trunkDown{c.Refs}, c.Packs).Store.RefDB.RecentTrunk(t.Context(), c.Repo); err != nil || r.Tip != kept.Tip {
 		t.Errorf("with trunk's shard down, its copy is %+v (%v)", r, err)
 	}
 }

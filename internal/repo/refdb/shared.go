@@ -77,24 +77,16 @@ func (db *DB) KnownShared(repo cluster.RepoID, ref string) bool {
 	return ok && c.Value.record.shared()
 }
 
-// Trunk returns a recent record of a repository's trunk, without waiting long for its shard.
-func (db *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
+// RecentTrunk returns a recent record of a repository's trunk, without waiting long for its shard.
+func (db *DB) RecentTrunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 	key := refKey(repo.ID, repo.Trunk)
 	return db.recent(ctx, []refstore.Key{key},
 		func(r *Record) bool { return r.Key == key },
 		func(ctx context.Context) (*Record, error) { return db.Read(ctx, repo.ID, repo.Trunk) })
 }
 
-// RefreshTrunk brings what Trunk returns up to date, unless its shard is slow or down.
-func (db *DB) RefreshTrunk(ctx context.Context, repo *cluster.Repo) error {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Optional)
-	defer cancel()
-	_, err := db.Read(ctx, repo.ID, repo.Trunk) // A read renews any copy.
-	return err
-}
-
-// Base returns a recent record of the line that a base is on, without waiting long for its shard.
-func (db *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
+// RecentBase returns a recent record of the line that a base is on, without waiting long for its shard.
+func (db *DB) RecentBase(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
 	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Line.Lends(base) })
 	if cut := err == nil && (!r.shared() || r.Line.Len() < base.Position); cut {
 		return nil, ErrNoLine
@@ -102,7 +94,7 @@ func (db *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*R
 	return r, err
 }
 
-// CachedBase returns what Base would, or nil if that would take a call.
+// CachedBase returns what RecentBase would, or nil if that would take a call.
 func (db *DB) CachedBase(ctx context.Context, repo cluster.RepoID, base line.Base) *Record {
 	for _, key := range [...]refstore.Key{refKey(repo, base.Ref), pinKey(repo, base.Ref, base.ID)} {
 		c, ok := db.copies.GetIfPresent(key)

@@ -33,7 +33,7 @@ func (v *Lister) haves(ctx context.Context, s *repoState, seen notes, listed []r
 		isListed := func(tip refdb.Tip) bool { return tip.ID == n.commit }
 		return n.branch != "" && (!slices.Contains(cloned, n.branch) || slices.ContainsFunc(listed, isListed))
 	})
-	trunk, err := v.refDB.Trunk(ctx, s.Repo)
+	trunk, err := v.refDB.RecentTrunk(ctx, s.Repo)
 	if err != nil || !trunk.Exists() {
 		return v.stillReached(ctx, s, nil, notes)
 	}

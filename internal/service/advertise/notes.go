@@ -124,7 +124,7 @@ func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Up
 		if u.Ref != c.Repo.Trunk && (u.Old.IsZero() || u.New.IsZero()) {
 			entries = append(entries, cache.Entry{Key: c.ownKey(cache.KindCreated), Member: u.Ref})
 		} else if u.Ref == c.Repo.Trunk {
-			if trunk, err := v.refDB.Trunk(ctx, c.Repo); err == nil && trunk.Exists() && trunk.Tip == u.New {
+			if trunk, err := v.refDB.RecentTrunk(ctx, c.Repo); err == nil && trunk.Exists() && trunk.Tip == u.New {
 				v.Served(c, u.New, trunk.Line.ID, false)
 			}
 		}

@@ -103,7 +103,7 @@ func abbreviated(ctx context.Context, r *objectdb.Reader, short object.Abbreviat
 
 // Root finds a commit or a tag by its id. Most are on a recent copy of trunk, which costs no call.
 func Root(ctx context.Context, r *objectdb.Reader, id object.ID) (objectdb.Root, error) {
-	if trunk, err := r.RefDB.Trunk(ctx, r.Repo); err == nil && trunk.Exists() {
+	if trunk, err := r.RefDB.RecentTrunk(ctx, r.Repo); err == nil && trunk.Exists() {
 		sound, _ := r.SoundParts(ctx, trunk) // The search below meets any failure again.
 		if root, found, _ := sound.FindRoot(ctx, id); found {
 			return root, nil

@@ -114,11 +114,11 @@ func (s *session) lasting(ctx context.Context) *lasting {
 // lastsUpTo goes by this node's recent copies of the records. If one cannot be had, more is sent.
 func (s *session) lastsUpTo(ctx context.Context, l *objectdb.Line) line.Position {
 	if l.Ref == s.Repo.Trunk || s.keepsItsFiles(l.Ref) {
-		if record, err := s.reader.RefDB.Base(ctx, s.Repo.ID, line.Base{Name: l.Name}); err == nil && record.Exists() {
+		if record, err := s.reader.RefDB.RecentBase(ctx, s.Repo.ID, line.Base{Name: l.Name}); err == nil && record.Exists() {
 			return math.MaxUint32
 		}
 	}
-	trunk, err := s.reader.RefDB.Trunk(ctx, s.Repo)
+	trunk, err := s.reader.RefDB.RecentTrunk(ctx, s.Repo)
 	if err != nil || !trunk.Exists() {
 		return 0
 	}

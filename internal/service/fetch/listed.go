@@ -81,7 +81,7 @@ func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) s
 		return ref
 	}
 	reader := f.store.NewReader(repo)
-	if trunk, err := reader.RefDB.Trunk(ctx, repo); err == nil && trunk.Exists() {
+	if trunk, err := reader.RefDB.RecentTrunk(ctx, repo); err == nil && trunk.Exists() {
 		scope, _ := reader.Open(trunk.Line).Closure(ctx) // The search will meet any failure again.
 		if _, found, _ := scope.FindRoot(ctx, id); found {
 			return repo.Trunk

@@ -194,7 +194,7 @@ func (s *search) onWantedLines(ctx context.Context) error {
 }
 
 func (s *search) onTrunk(ctx context.Context) error {
-	record, err := s.reader.RefDB.Trunk(ctx, s.Repo)
+	record, err := s.reader.RefDB.RecentTrunk(ctx, s.Repo)
 	if err == nil {
 		err = s.on(ctx, record)
 	}

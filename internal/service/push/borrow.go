@@ -221,7 +221,7 @@ func (pl *plan) mayCarry(ctx context.Context, base line.Base) bool {
 	if pl.trunk || isOwn {
 		return false
 	}
-	trunk, err := pl.reader.RefDB.Trunk(ctx, pl.push.Repo)
+	trunk, err := pl.reader.RefDB.RecentTrunk(ctx, pl.push.Repo)
 	if err == nil && trunk.Exists() && (trunk.Line.ID == base.ID || trunk.Line.Covers().At(base.ID) >= base.Position) {
 		return true
 	}

@@ -16,7 +16,7 @@ import (
 // maxHeldBlobBytes is how much scratch space a build that copies may take, to put off beginning its pack (I7).
 const maxHeldBlobBytes = 32 << 20
 
-// maxHints bounds the commits of which one update tells the index (I7). A search for an earlier one waits for the indexer.
+// maxHints bounds the commits of which one update tells the cache (I7).
 var maxHints = 1 << 14
 
 // errAgain ends a first attempt that cannot go on without a fresh record. It decides nothing about the push.
@@ -27,11 +27,11 @@ type build struct {
 	refdb.Update
 	// roots are the commits and tags that PendingPack adds to the line.
 	roots []object.ID
-	// arrivals are those of the last maxHints that the ref's last line did not have. The index leads to what it had through its pin.
+	// arrivals are those of the last maxHints that the ref's last line did not have. The cache leads to what it had through its pin.
 	arrivals []object.ID
 	// kept is those of its objects that the next push is likely to need.
 	kept map[object.ID]objectdb.Object
-	// awaitIndex waits for the writes to the index, and is nil until those have begun.
+	// awaitIndex waits for the writes to the cache, and is nil until those have begun.
 	awaitIndex func()
 }
 
@@ -68,7 +68,7 @@ func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b 
 // readLocally returns this node's copy of a private line's record, if that has the given tip. The copy
 // may be stale, which the swap will find out (I3).
 func (p *push) readLocally(ref string, tip object.ID) *refdb.Record {
-	if r := p.store.RefDB.ReadLocal(p.Repo.ID, ref); buildable(r, tip) {
+	if r := p.store.RefDB.ReadStale(p.Repo.ID, ref); buildable(r, tip) {
 		return r
 	}
 	return nil

@@ -176,7 +176,7 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 	if h.trunk == nil {
 		var root objectdb.Root
 		if h.trunkRecord == nil {
-			h.trunkRecord, err = h.push.store.RefDB.Trunk(ctx, h.push.Repo)
+			h.trunkRecord, err = h.push.store.RefDB.RecentTrunk(ctx, h.push.Repo)
 		}
 		if err == nil && h.trunkRecord.Exists() {
 			root, err = h.reader.TipRoot(ctx, h.trunkRecord)

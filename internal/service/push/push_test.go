@@ -50,7 +50,7 @@ func TestAPushIsOneReadOnePackAndOneSwap(t *testing.T) {
 	old := edits(git, first, "src/a", 1)
 	c.Push(topic, old, git.Pack(old, first))
 	tip := edits(git, old, "src/a", 1)
-	if _, err := c.Store.RefDB.Trunk(t.Context(), c.Repo); err != nil {
+	if _, err := c.Store.RefDB.RecentTrunk(t.Context(), c.Repo); err != nil {
 		t.Fatal(err)
 	}
 

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // maxStoredLines bounds each source of the lines that a push may build on (I7).
@@ -58,9 +59,14 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 	// With no ref log, another ref's event knows what trunk had only by what that ref borrows.
 	isOnlyWitness := p.Repo.LogRetention == 0 && len(p.Repo.Webhooks) > 0
 	if isTrunk := own != nil && own.Ref == p.Repo.Trunk; isOnlyWitness && !isTrunk {
-		p.refreshedTrunk.Do(func() { p.trunkUnread.Store(p.store.RefDB.RefreshTrunk(ctx, p.Repo) != nil) })
+		p.refreshedTrunk.Do(func() {
+			brief, cancel := context.WithTimeout(ctx, timeouts.Optional)
+			defer cancel()
+			_, err := p.store.RefDB.Read(brief, p.Repo.ID, p.Repo.Trunk) // That renews what RecentTrunk returns.
+			p.trunkUnread.Store(err != nil)
+		})
 	}
-	if trunk, err := p.store.RefDB.Trunk(ctx, p.Repo); err == nil && trunk.Exists() {
+	if trunk, err := p.store.RefDB.RecentTrunk(ctx, p.Repo); err == nil && trunk.Exists() {
 		s.trunkLine = trunk.Line.ID
 		s.note(s.add(ctx, trunk.Line))
 	}

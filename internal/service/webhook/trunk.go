@@ -45,7 +45,7 @@ func (w *walk) trunkOf(ctx context.Context, r *objectdb.Reader, pushed time.Time
 		}
 		w.Truncated = true
 	}
-	return r.RefDB.Trunk(ctx, r.Repo)
+	return r.RefDB.RecentTrunk(ctx, r.Repo)
 }
 
 // comingTrunk returns the record of another branch that is about to be the first trunk, or else unborn. A push chooses trunk

@@ -129,9 +129,6 @@ type Query struct {
 	Below int
 	// WithWatermark asks for the slot's watermark too, as it was at the moment of the read.
 	WithWatermark bool
-	// ByPeer has another gateway make the read, for a node that cannot reach the shard. The queries of a Read must agree on it,
-	// and they fail together.
-	ByPeer bool
 	// Attach, if set, is a request to the Attacher of the node that answers. It is passed on only if the key exists.
 	Attach string
 }

@@ -69,9 +69,6 @@ func (p *readPart) Weight() int { return len(p.queries) }
 
 // Read implements refstore.Store.
 func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
-	if len(queries) > 0 && queries[0].ByPeer {
-		return c.readByPeer(ctx, queries)
-	}
 	results, answered := c.readAtAggregator(ctx, queries)
 	if answered {
 		return results

@@ -354,9 +354,6 @@ func TestANodeThatCannotReachAShardLearnsWhatItCan(t *testing.T) {
 	addGateways(r, r.Groups[2].Nodes[0].Addr)
 	r.CutLinks.Store([2]string{"", r.Groups[1].Nodes[0].Addr}, true)
 
-	if got := client.Read(t.Context(), refstore.Query{Key: far.Key, ByPeer: true})[0]; got.Err != nil || got.Version != far.Version {
-		t.Errorf("through a peer it read %+v, and not %+v", got, far)
-	}
 	grouptest.Await(t, "a partial read through a peer", func() bool {
 		return client.Read(t.Context(), refstore.Query{Key: far.Key, Partial: true})[0].Version == far.Version
 	})
