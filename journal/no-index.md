@@ -23,6 +23,8 @@ The plan said that the last three "cost only time". That holds only up to 32,768
 | The cache | In that test four nodes of nine lose their memory. `directory-shard-down.txtar` restarts them all. |
 | A note on another shard | Chosen. |
 
+A first version took any other shard. But on real machines several shards have the same three members, so two dead nodes took trunk and its copy. The simulation's matrix of dead shards found that.
+
 It costs one more swap for each write of a shared line and for each new directory, and none in a cluster of one shard. That was a write to a quorum of the index before.
 Copies are ordered by compare-and-swap on the record's version, so the stamps, the allowance for a fast clock and the order of 512 recent copies all went.
 

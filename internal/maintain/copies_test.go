@@ -157,29 +157,31 @@ func TestNoLateCopyNamesDeletedPacksThoughTheCompactorsCopyWasLost(t *testing.T)
 	}
 }
 
-// twoShards gives the even slots to one shard and the odd ones to another.
-type twoShards struct{ *world }
+// twoSets deals the slots to six shards in turn. Three nodes have those of the even slots, and three others the rest.
+type twoSets struct{ *world }
 
-func (c twoShards) State() *cluster.State {
+func (c twoSets) State() *cluster.State {
 	state := c.world.State()
+	state.Shards = map[cluster.ShardID]cluster.Shard{}
 	for slot := range state.Owners {
-		state.Owners[slot] = cluster.ShardID(1 + slot%2)
+		id, first := cluster.ShardID(1+slot%6), cluster.NodeID(1+3*(slot%2))
+		state.Owners[slot], state.Shards[id] = id, cluster.Shard{Members: []cluster.NodeID{first, first + 1, first + 2}}
 	}
 	return state
 }
 
-func TestACopyMovesToAnotherShardThanItsRecordsAndGoesWithIt(t *testing.T) {
+func TestACopyMovesToOtherNodesThanItsRecordsAndGoesWithIt(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		for i := range 20 {
 			w.grow(fmt.Sprintf("refs/heads/%d/topic", i), 1)
 		}
-		db := refdb.New(w.Refs, w.Cache, twoShards{w})
+		db := refdb.New(w.Refs, w.Cache, twoSets{w})
 		worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Gateway(w.Refs, w.Packs).Store})
 		worker.ObjectDB.RefDB = db
 		(&retirement{Worker: worker}).round(t.Context())
 		for note := range db.Page(t.Context(), w.Repo.ID, refstore.KindCopy, "", 0) {
 			if of, _ := db.Original(note); of.Slot()%2 == note.Key.Slot()%2 {
-				t.Errorf("the copy of %s is on that record's own shard", of.Name)
+				t.Errorf("the copy of %s is on that record's own nodes", of.Name)
 			}
 		}
 		if copies := w.copies(); len(copies) != 21 {

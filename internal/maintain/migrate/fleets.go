@@ -129,11 +129,3 @@ func DeclareIfPast(ctx context.Context, registry *catalog.Catalog, db *refdb.DB,
 	return registry.DeclareShared(ctx, people)
 }
 
-// CredentialIDs gives the ID of each credential by its name, which is all that an owner has.
-func CredentialIDs(all []*auth.Credential) map[string]string {
-	ids := map[string]string{}
-	for _, c := range all {
-		ids[c.Name] = c.ID
-	}
-	return ids
-}

@@ -25,7 +25,7 @@ import (
 // The record's writer also writes the copy, and a worker renews every copy before it raises the watermarks.
 
 const (
-	// A copy's name begins with the first of so many salts that puts it on another shard.
+	// A copy's name begins with the first of so many salts that puts it on other nodes, or else on another shard.
 	firstSalt, salts = 'A', 32
 	// copiesAtOnce bounds the swaps of one renewal that are under way.
 	copiesAtOnce = 32
@@ -38,12 +38,27 @@ func (r *Record) NeedsCopy() bool { return r.shared() || r.Kind == DirMarker && 
 func copyKey(state *cluster.State, of refstore.Key) (key refstore.Key, ok bool) {
 	ref, home := refOf(of), state.Owners[of.Slot()]
 	for salt := range byte(salts) {
-		key = refstore.Key{Kind: refstore.KindCopy, Repo: of.Repo, Name: string(firstSalt+salt) + ref + "\x00" + string(of.Kind) + of.Name[len(ref):]}
-		if state.Owners[key.Slot()] != home {
-			break
+		next := refstore.Key{Kind: refstore.KindCopy, Repo: of.Repo, Name: string(firstSalt+salt) + ref + "\x00" + string(of.Kind) + of.Name[len(ref):]}
+		shard := state.Owners[next.Slot()]
+		if shard != home && !failTogether(state.Shards[home], state.Shards[shard]) {
+			return next, true
+		}
+		if salt == 0 || state.Owners[key.Slot()] == home {
+			key = next
 		}
 	}
 	return key, len(state.Shards) != 1
+}
+
+// failTogether reports whether two shards share a majority of their members.
+func failTogether(a, b cluster.Shard) bool {
+	shared := 0
+	for _, member := range a.Members {
+		if slices.Contains(b.Members, member) {
+			shared++
+		}
+	}
+	return shared > len(b.Members)/2
 }
 
 // Original returns the key that a record of refstore.KindCopy stands for, and whether the copy is where readers look for it.
