@@ -53,7 +53,7 @@ The p50 was 2.6 s, 9% missed, and members counted 677 changes of leader in 11 s.
 
 The generator keeps no histogram for part of a run, so the middle row has no true p99. It would be higher than the median, as a tenth of the seconds passed 333 ms.
 
-**What ended it.** Every node had been restarted at once 23 minutes earlier, which opens gaps in [the index](../docs/design/index.md). Two rescans followed, but a gap was
+**What ended it.** Every node had been restarted at once 23 minutes earlier, which opens gaps in [the index](no-index.md). Two rescans followed, but a gap was
 still open. The metrics then show a wait for the feed, which is how a request asks for proof that a commit is absent, and a third rescan. All 126 shards ran it flat out:
 97,000 reads of packs a second, and 2.7 times the usual calls to write the index. The cores filled, leaders were deposed, and gateways refused work until the load ended 50 s later.
 We read every node's metrics in those same seconds, which may be what first slowed a push.

@@ -128,4 +128,3 @@ func DeclareIfPast(ctx context.Context, registry *catalog.Catalog, db *refdb.DB,
 	}
 	return registry.DeclareShared(ctx, people)
 }
-
