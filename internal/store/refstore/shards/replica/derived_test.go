@@ -283,3 +283,32 @@ func TestPacksThatHangKeepNoTableFromBeingBuiltAgain(t *testing.T) {
 	s.must(s.Store.RebuildTables(t.Context(), 0))
 	grouptest.Await(t, "the owners", func() bool { return s.Store.CheckLabels(t.Context(), s.Repo, storetest.Labeler) == nil })
 }
+
+func TestAnAnswerThatLeavesOutLinesSaysSo(t *testing.T) {
+	s := newSite(t)
+	for i := range minMatches + 1 {
+		s.Set(s.Key(fmt.Sprint("s", i)), fmt.Sprintf("line s%d: popular", i))
+	}
+	q := refstore.RootQuery{Prefixes: slices.Repeat([][]byte{storetest.RootID("unknown")}, maxMatches)}
+	q.Prefixes[0] = storetest.RootID("popular")
+	grouptest.Await(t, "word of too many lines", func() bool {
+		refs, unread, err := s.FindRoots(q)
+		if err == nil && len(refs)+len(unread) <= minMatches {
+			t.Fatalf("%d lines pass for all", len(refs))
+		}
+		return errors.Is(err, refstore.ErrCrowded)
+	})
+	q.OneEach = true
+	grouptest.Await(t, "one line for the id", func() bool { refs, _, err := s.FindRoots(q); return err == nil && len(refs) == 1 })
+}
+
+// A restored repository has the lines of its original.
+func TestALineOutlastsThatOfTheSameIDInAnotherRepository(t *testing.T) {
+	s := newSite(t)
+	restored := storetest.Fixture{T: t, Store: s.Store, Repo: s.Repo + 1}
+	restored.Set(restored.Key("b0"), "line 0: r0")
+	restored.WantRoot("r0", "b0")
+	s.Set(s.Key("b0"), "")
+	s.WantRoot("r0")
+	restored.WantRoot("r0", "b0")
+}
