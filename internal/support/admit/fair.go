@@ -24,7 +24,7 @@ type flow struct {
 	byName map[string]*flow
 	// waiters is counted in a credential's flow.
 	waiters int
-	// served is set once a user's flow has had a turn.
+	// served is set once a user's flow has been sent to the back. It is then not the newest.
 	served bool
 }
 
@@ -89,15 +89,17 @@ func (t *fairQueue) push(who Caller, stage Stage) *waiter {
 }
 
 // pop removes the waiter whose turn it is, and sends their flows to the back. It may be told to take the newest of a
-// credential's New work instead. That lets a user go ahead only once, so one who asks often gains nothing.
+// credential's New work instead. That user goes to the front, so one who asks often gains one turn at most.
 func (t *fairQueue) pop(newest bool) *waiter {
 	staged := t.root.rotate().first()
 	newest = newest && staged.name == string(New)
 	user := staged.order.Back().Value.(*flow)
-	if !newest || user.served {
+	if newest && !user.served {
+		staged.order.MoveToFront(user.place)
+	} else {
 		user = staged.rotate()
+		user.served = true
 	}
-	user.served = true
 	w := user.order.Front().Value.(*waiter)
 	if newest {
 		w = user.order.Back().Value.(*waiter)

@@ -143,7 +143,7 @@ func (g *Gate) Run(ctx context.Context) error {
 func (g *Gate) RunRounds(ctx context.Context, awaitEndOfRound func() error) error {
 	g.running.Add(1)
 	defer g.running.Add(-1)
-	for began := time.Now(); ; {
+	for round, began := 0, time.Now(); ; round++ {
 		select {
 		case <-g.awaited:
 		case <-ctx.Done():
@@ -157,7 +157,9 @@ func (g *Gate) RunRounds(ctx context.Context, awaitEndOfRound func() error) erro
 		began = time.Now()
 		busySeconds.Add(began.Sub(asked).Seconds())
 		renew(g.requests, turns)
-		renew(g.handshakes, turns/turnsPerHandshake)
+		if waiters(g.requests) == 0 || round%2 == 0 { // Those who have shaken hands catch up.
+			renew(g.handshakes, turns/turnsPerHandshake)
+		}
 		if g.Busy() {
 			g.askForRound()
 		}

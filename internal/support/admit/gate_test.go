@@ -145,7 +145,7 @@ func TestABurstIsServedWholeAndNewcomersPassIt(t *testing.T) {
 
 func TestClientsWhoEachWaitForTheirAnswerAreNeitherShedNorStarved(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		all, end := new(tally), time.Now().Add(6*time.Second)
+		all, end := new(tally), time.Now().Add(12*time.Second)
 		for i := range 400 {
 			all.commands.Go(func() {
 				for time.Now().Before(end) {
@@ -153,9 +153,9 @@ func TestClientsWhoEachWaitForTheirAnswerAreNeitherShedNorStarved(t *testing.T) 
 				}
 			})
 		}
-		all.require(t, "the commands", 5*capacity, 4*time.Second)
-		if all.refused > 0 {
-			t.Errorf("%d were refused", all.refused)
+		all.require(t, "the commands", 10*capacity, 6*time.Second)
+		if longest := slices.Max(all.waits); all.refused > 0 || longest > 9*time.Second {
+			t.Errorf("%d were refused, and one waited %v", all.refused, longest)
 		}
 	})
 }
@@ -224,17 +224,20 @@ func TestBackgroundWorkYieldsOnlyToBusyCoresAndNotForEver(t *testing.T) {
 	defer func(real *Gate) { Cores = real }(Cores)
 	onSite(t, func(t *testing.T, s *site) {
 		Cores = s.gate
-		for _, c := range []struct {
-			commands int
-			want     time.Duration
-		}{{0, 0}, {capacity, maxYield}} {
-			herd := s.offer("fleet", c.commands, 0)
+		for slices, want := range map[int]time.Duration{0: 0, 1000: maxYield} {
+			var work sync.WaitGroup
+			for range slices {
+				work.Go(func() {
+					_ = s.gate.Slice(s.ctx, Caller{}, true)
+					s.core.work(requestCost)
+				})
+			}
 			synctest.Wait()
 			began := time.Now()
-			if Yield(t.Context()); time.Since(began) != c.want {
-				t.Errorf("beside %d commands, it waited %v", c.commands, time.Since(began))
+			if Yield(t.Context()); time.Since(began) != want {
+				t.Errorf("beside %d slices, it waited %v", slices, time.Since(began))
 			}
-			herd.commands.Wait()
+			work.Wait()
 		}
 	})
 }
