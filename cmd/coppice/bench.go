@@ -75,6 +75,7 @@ func loadFlags(cmd *cobra.Command, c *bench.Config) {
 	f.Float64Var(&c.ReleaseRate, "releases", 0, "new annotated tags a minute")
 	f.StringVar(&c.Fleet, "fleet", "", "give each user a confined token and each reader a read token, of this `kind`: stored or minted")
 	f.BoolVar(&c.SSH, "ssh", false, "with --cluster, add a key and use SSH")
+	f.IPVar(&c.From, "from", nil, "the local `address` to call from")
 	f.IntVar(&c.GitClients, "git", 0, "stock git processes among the load, each pushing once a second")
 	f.Float64Var(&c.Starts, "starts", 0, "sparse, shallow, blobless clones a second, by stock git")
 	f.Float64Var(&c.Pulls, "pulls", 0, "pulls a second in such clones, by stock git")

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"io"
+	"net"
 	"net/url"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ type Config struct {
 	Audit bool
 
 	SSH   bool   // whether to use a cluster's ports for SSH, with a key that the run adds
+	From  net.IP // the address to call from, if not the usual one
 	Fleet string // "stored" or "minted" gives each user and each reader such a token of its own
 
 	// MaxCommands bounds the commands that are under way, and so the generator's memory. One that falls due beyond it is a miss.

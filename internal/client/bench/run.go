@@ -203,7 +203,7 @@ func (r *run) open(user, token string, due time.Time) *remote.Session {
 	if own, has := r.tokens.Load(user); has {
 		token = own.(string)
 	}
-	return remote.Open(r.URLs, rand.N(len(r.URLs)), remote.Caller{User: user, Token: token, Key: r.Key}, due.Add(r.Timeout))
+	return remote.Open(r.URLs, rand.N(len(r.URLs)), remote.Caller{User: user, Token: token, Key: r.Key, From: r.From}, due.Add(r.Timeout))
 }
 
 func newChange(addOnly bool) synth.Change {

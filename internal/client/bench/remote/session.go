@@ -41,6 +41,8 @@ type Caller struct {
 	User, Token string
 	// Key takes the place of Token for a URL of SSH.
 	Key ssh.Signer
+	// From, if not nil, is the address that it calls from.
+	From net.IP
 }
 
 // Session is the connection of one Git command. What it returns is valid until its next request.
@@ -104,6 +106,9 @@ func (s *Session) hangUp() {
 func (s *Session) dial() (err error) {
 	// A generator opens connections faster than a real client could, so it must leave no TIME_WAIT.
 	dialer := net.Dialer{Timeout: dialTimeout, Deadline: s.deadline, KeepAlive: -1}
+	if s.caller.From != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: s.caller.From}
+	}
 	for range s.urls {
 		u := s.urls[s.at]
 		address := u.Host
