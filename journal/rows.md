@@ -31,3 +31,10 @@ The cost of the second copy is a second write when a ref comes into use. It runs
 - **That the tables are always cheaper than many records.** An answer of over 256 refs shares no call.
 - **That the partition could be closed everywhere.** [Not with two sets of shards](bugs/push-across-a-cut-still-misses-its-branch.md).
 - **The first model** had a process for each actor, and passed 20 million states without ending. With each doomed step cut short, the three models take 9 s, with 22 broken variants.
+
+## What is left
+
+- The [partition of two domains](bugs/push-across-a-cut-still-misses-its-branch.md), and [tokens of one parent](bugs/token-crowds-a-name.md).
+- A large owner has no names to show for a dead shard, so its plain pushes then fail. A shared credential's go on, without that shard's refs.
+- Until the rows are built after an upgrade, a recovery or a restore, every caller is in that state. `coppice status` says so.
+- Past 256 credentials or 1 MiB of rows under one user name, the other credentials share 10,000 places fairly.

@@ -13,9 +13,9 @@ After a longer outage of both, a push still went on with what could be read.
 It then [failed](../exact-listings.md) after those 4 s, unless one replica of the caller's hints answered. But that replica could not know of a hint that was written beyond a partition.
 A model testing from outside found 8 of 8 such branches missing.
 
-**How it ended.** [Rows](../rows.md) replaced the hints. A writer tells two of three places, and a reader hears from two or fails.
+**What has ended.** [Rows](../rows.md) replaced the hints. A writer tells two of three places, and a reader hears from two or fails.
 
-**The limit.** Six to eight nodes have only two sets of shards, A and B, and so no third place. A node that reaches only A cannot tell these pasts apart:
+**What is left, and open.** Six to eight nodes have only two sets of shards, A and B, and so no third place. A node that reaches only A cannot tell these pasts apart:
 
 | Past | What a push must do |
 |---|---|
@@ -23,6 +23,7 @@ A model testing from outside found 8 of 8 such branches missing.
 | B is cut off, took A for dead, and has made the caller's branch `x`. | Fail, or `git push origin :` passes over `x`. |
 
 B must make `x`, by the same rule. So the push goes on. The same holds if B dies within 15 s of A's return, before it has handed over its notices. No tip is stale, and a push that names `x` fails.
-To close this, every creation would have to fail while any shard is down. Nine nodes close it too.
+Nine nodes close this. So would failing every creation while any shard is down. A third way is untried: keep the spare's notices on a majority of all
+the nodes, four of six. That is exact, and still serves with two nodes dead, but needs a store that is no shard's.
 
-**Test.** `TestAPushIsShownARefThatWasMadeBeyondAPartition`. `TestWithTwoDomainsARefBeyondAPartitionIsShownOnlyOnceItEnds` pins the limit.
+**Test.** `TestAPushIsShownARefThatWasMadeBeyondAPartition`. `TestWithTwoDomainsAPushIsShownARefThatWasMadeBeyondAPartition` is expected to fail.

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestAListingCostsTheSameWithAnyBranchesAndShards(t *testing.T) {
@@ -195,15 +196,16 @@ func pushAcross(t *testing.T, shards, cut int) {
 	}
 }
 
-// This pins a limit. The near side is in one state whether the far side is dead or has made a ref, and must serve in the first case.
-func TestWithTwoDomainsARefBeyondAPartitionIsShownOnlyOnceItEnds(t *testing.T) {
+func TestWithTwoDomainsAPushIsShownARefThatWasMadeBeyondAPartition(t *testing.T) {
+	knownbug.Expect(t, "push-across-a-cut-still-misses-its-branch", "the push is not shown")
+	pushAcross(t, 2, 1)
+}
+
+func TestWithTwoDomainsARefThatWasMadeInAnOutageIsShownInTheNext(t *testing.T) {
 	w := newWorld(t, 2)
 	w.down.Store(cluster.ShardID(1), true)
 	made := w.up(numbered("b", 8))
 	w.push(ann, made...)
-	w.down.Clear()
-	w.down.Store(cluster.ShardID(2), true)
-	w.want(ann)
 	w.down.Clear()
 	w.want(ann, made...)
 	w.must(w.work())
