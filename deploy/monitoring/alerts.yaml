@@ -36,7 +36,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Push p99 is over a second. The dashboard shows in which stage." }
       - alert: CoppiceOverloaded
-        expr: sum by (instance) (rate(coppice_admission_refused_total{queue="node"}[5m])) > 0
+        expr: sum by (instance) (rate(coppice_admission_refused_total{queue=~"handshake|credential|gate|node"}[5m])) > 0
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is turning requests away. Add gateways." }

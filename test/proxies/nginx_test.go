@@ -25,6 +25,7 @@ const (
 	frozen  = "frozen"
 	cutOff  = "cut off" // and yet to notice
 	broken  = "broken"
+	full    = "full"
 )
 
 // mockNode answers a client with its state, as soon as it has one byte of the body.
@@ -40,6 +41,9 @@ func mockNode(state *atomic.Value) http.HandlerFunc {
 			panic(http.ErrAbortHandler)
 		case r.URL.Path == "/dead-shard", r.URL.Path == "/readyz" && now == unready, r.URL.Path == "/" && now == cutOff:
 			w.WriteHeader(http.StatusServiceUnavailable)
+		case r.URL.Path == "/" && now == full:
+			state.Store(ready) // So a second try would succeed.
+			w.WriteHeader(http.StatusTooManyRequests)
 		}
 		fmt.Fprint(w, now)
 	}
@@ -72,12 +76,13 @@ func TestWhichNodeNginxChooses(t *testing.T) {
 	for _, c := range []struct {
 		name, path, want string
 		states           [3]string
-		unfinished       bool
+		unfinished, once bool
 	}{
 		{name: "an upload is passed on from its start", states: [3]string{ready, ready, ready}, unfinished: true, want: "200 ready"},
 		{name: "a node that drains or starts gets nothing", states: [3]string{unready, ready, unready}, want: "200 ready"},
 		{name: "a frozen node is passed over", states: [3]string{ready, frozen, ready}, want: "200 ready"},
 		{name: "a small request is sent again after a 503", states: [3]string{cutOff, ready, cutOff}, want: "200 ready"},
+		{name: "a 429 is for Git to try again", states: [3]string{full, broken, broken}, once: true, want: "429 full"},
 		{name: "a right 503 counts against no node", states: [3]string{ready, ready, ready}, path: "dead-shard", want: "503 ready"},
 		{name: "with none ready, one that runs answers", states: [3]string{broken, unready, broken}, want: "200 unready"},
 		{name: "a 503 is not followed by a try of a dead node", states: [3]string{broken, cutOff, broken}, want: "503 cut off"},
@@ -94,6 +99,9 @@ func TestWhichNodeNginxChooses(t *testing.T) {
 		for range states {
 			if got, err := f.post(c.path, c.unfinished); got != c.want {
 				t.Errorf("%s: got %.40q, %v; want %q", c.name, got, err, c.want)
+				break
+			}
+			if c.once {
 				break
 			}
 		}

@@ -74,7 +74,7 @@ var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 func (c *Call) InTurn(ctx context.Context, work func() error) error {
 	defer c.permits.end()
 	if c.Who.Access != auth.Admin {
-		if err := enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, admit.Begun); err != nil {
+		if err := enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, admit.New); err != nil {
 			return err
 		}
 		c.permits.working.Store(true)

@@ -87,6 +87,30 @@ func TestAFullQueueKeepsRoomForNewcomers(t *testing.T) {
 	})
 }
 
+func TestAQueueThatIsFullOfNewWorkHasRoomForBegunWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := NewQueues[string]("test", 1, 8)
+		var all sync.WaitGroup
+		defer time.Sleep(time.Minute)
+		defer all.Wait()
+		work := func(user int, stage Stage) error {
+			leave, err := queues.Enter(t.Context(), "", Caller{User: strconv.Itoa(user)}, stage)
+			if err == nil {
+				time.Sleep(time.Millisecond)
+				leave()
+			}
+			return err
+		}
+		for i := range 100 {
+			all.Go(func() { _ = work(i, New) })
+		}
+		synctest.Wait()
+		if fresh, begun := work(0, New), work(0, Begun); fresh == nil || begun != nil {
+			t.Errorf("new work got %v, and begun work %v", fresh, begun)
+		}
+	})
+}
+
 func TestAHogKeepsNoOneElseWaiting(t *testing.T) {
 	const permits = 64
 	queues := NewQueues[string]("test", permits, 0) // With no queue, whoever would wait is refused.

@@ -238,9 +238,12 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, from pool, 
 		return nil, from, nil
 	}
 	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
-	own := at.waiting.lenOf(who.Credential)
+	own, all := at.waiting.lenOf(who.Credential), at.waiting.len
+	if sheddable := at.waiting.sheddable.Len(); stage != New { // New work takes no room from work that has begun.
+		own, all = own-sheddable, all-sheddable
+	}
 	overShare := own >= l.maxWaiting || own >= l.maxWaiting/2 && at.waiting.has(who)
-	if at.waiting.len >= 2*l.maxWaiting || overShare {
+	if all >= 2*l.maxWaiting || overShare {
 		at.waiting.joined++
 		l.metrics.refused.Inc()
 		return nil, 0, ErrOverloaded
