@@ -20,7 +20,7 @@ type memo[T any] struct {
 }
 
 // get returns the value. It starts a load if the value is older than ttl, and waits for that if it is twice as old. So a busy gateway
-// never waits, and a quiet one is never far behind.
+// never waits, and a quiet one is never far behind. With no ttl it always waits.
 func (m *memo[T]) get(ctx context.Context, ttl time.Duration, load func(context.Context, T) (T, error)) T {
 	m.mu.Lock()
 	old, asOf, age := m.value, m.asOf, time.Since(m.asOf)
@@ -38,7 +38,7 @@ func (m *memo[T]) get(ctx context.Context, ttl time.Duration, load func(context.
 			return err
 		})
 	}
-	loading, waits := m.loading, age >= 2*ttl && !m.failed
+	loading, waits := m.loading, age >= 2*ttl && !m.failed || ttl == 0
 	m.mu.Unlock()
 	if waits {
 		_, _ = loading.Wait(ctx) // The old value will do.

@@ -182,7 +182,7 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 
 // keepLatest adds to a set of which only the latest few are wanted.
 func (v *Lister) keepLatest(ctx context.Context, who refstore.Caller, refs []string, wanted int) error {
-	held, err := v.names.Remember(ctx, who, refs, maxNames)
+	held, err := v.names.Remember(ctx, who, refs, 4*maxNames)
 	if held > 16*wanted {
 		found, _ := v.names.Recall(ctx, refstore.NameQuery{Caller: who, Own: maxNames, Partial: true})
 		_ = v.names.Forget(ctx, found.Names[min(len(found.Names), wanted):]) // The next write tries again.
