@@ -55,7 +55,8 @@ The cache bounds each credential's group within a set. That replaced numbered ce
 ## The rewrite of advertise
 
 It had a failure detector of its own, two retry loops, and timers for a node that was just cut off. The ref store now says which shard is down, and tries other gateways for it.
-An agent's own ref no longer brings its twin, since to read those would be to ask every shard. So to delete or force one whose name a tag also has is refused, with the URL that shows both.
+With several shards, an agent's own ref no longer brings its twin, since to read those would be to ask every shard. So to delete or force one whose name a tag also has is refused, with the URL that shows both.
+To trust the caller's names for that was rejected: another clone can add one between an advertisement and its push.
 
 ## What is left
 

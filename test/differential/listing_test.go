@@ -111,7 +111,6 @@ func (g *listingGame) restack(user string) {
 	const folder = "refs/heads/agents/"
 	hidesTags := func(ref string) bool { return strings.HasPrefix(ref, "refs/tags/") && isUnlisted(ref) }
 	g.mustEqual(user, "fetch --prune origin +"+folder+"*:refs/remotes/origin/agents/*", hidesTags)
-	push := "push --force-with-lease origin"
 	var stack []string
 	for _, ref := range slices.Sorted(maps.Keys(g.stockTips())) {
 		if name := shortName(ref); strings.HasPrefix(ref, folder) {
@@ -119,7 +118,7 @@ func (g *listingGame) restack(user string) {
 			g.local(user, "checkout --quiet --detach refs/remotes/origin/"+name)
 			g.local(user, fmt.Sprint("commit --amend --allow-empty --message=", len(g.transcript)))
 			g.local(user, "update-ref "+ref+" HEAD")
-			push, stack = push+" "+ref, append(stack, name)
+			stack = append(stack, name)
 		}
 	}
 	if len(stack) == 0 {
@@ -129,7 +128,20 @@ func (g *listingGame) restack(user string) {
 		name := pick(g.generator, stack)
 		g.atBranchURL(rival, name, g.drawPush(rival, name))
 	}
-	before := g.stockTips()
+	before, push := g.stockTips(), "push --force-with-lease origin"
+	for _, name := range stack {
+		ref := "refs/heads/" + name
+		if hasShards := len(g.cluster.Nodes) > 3; hasShards && g.owners[ref][user] && before["refs/tags/"+name] != "" {
+			g.tally.add("excused: an own branch of a stack has a tag's name, and may be refused")
+			g.judgePush(triedPush{user, push, before, g.compare(user, "push --force-with-lease origin "+ref, func(string) bool { return false })})
+			before = g.stockTips()
+		} else {
+			push += " " + ref
+		}
+	}
+	if !strings.Contains(push, "refs/") {
+		return
+	}
 	g.mustEqual(user, push, func(string) bool { return false })
 	if after := g.settle(user, before); !maps.Equal(after.coppice, after.stock) {
 		g.failf("the servers differ\nCoppice has %v\nstock Git has %v", after.coppice, after.stock)

@@ -128,10 +128,13 @@ func (g Visibility) ShowsWith(ctx context.Context, ref, twin string) bool {
 		return true
 	case ref == c.Repo.Trunk:
 		return false // Every push reads it, and is not to read its twin as well.
-	case c.Lists(ref) || !g.lister.stateOf(c.Repo).isAgents(ref):
-		return g.Lists(twin)
+	case g.Lists(ref) && !g.Lists(twin):
+		return false
+	case c.Lists(ref):
+		return true
 	}
-	return !g.Lists(ref) && g.seesAllListed(ctx) // An agent's own ref brings its twin only where that costs no read.
+	// It may be shown as the caller's own. In a small repository, that too brings any twin.
+	return g.lister.bringsTwin(g.lister.stateOf(g.caller.Repo), ref) || g.seesAllListed(ctx)
 }
 
 // Shows reports whether an advertisement would now have a ref that exists. The small part of a large listing does not

@@ -149,8 +149,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, p *pusher) (shown,
 		refresh = v.refreshForPush(s)
 	}
 	named := p.latestNamed()
-	// To read the twins of all of an agent's own refs would be to ask every shard.
-	refs := withTwins(slices.Concat(named, slices.DeleteFunc(slices.Clone(p.owned), s.isAgents)))
+	refs := withTwins(slices.Concat(named, slices.DeleteFunc(slices.Clone(p.owned), func(ref string) bool { return !v.bringsTwin(s, ref) })))
 	refs = slices.DeleteFunc(refs, func(ref string) bool { return contains(p.owned, ref) || ref == s.Trunk })
 	// A push that cannot move trunk needs only some of its commits, which may be old, and so does not wait for the shard that everyone reads.
 	if p.Who.MayChange(s.ID, s.Trunk) || len(v.catalog.State().Shards) <= 1 || slices.Contains(named, namesake.Twin(s.Trunk)) {
@@ -181,6 +180,12 @@ func (p *pusher) ownTips() []refdb.Tip {
 		tips = append(tips, refdb.Tip{Ref: ref, Err: refstore.ErrUnavailable})
 	}
 	return tips
+}
+
+// bringsTwin reports whether a push to a large repository is shown the twin of an own ref. To read those of all an agent's refs would
+// be to ask every shard.
+func (v *Lister) bringsTwin(s *repoState, ref string) bool {
+	return !s.isAgents(ref) || len(v.catalog.State().Shards) <= 1
 }
 
 // isAgents reports whether a ref is unlisted, or has the prefix of an agent's tool.
