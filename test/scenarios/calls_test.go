@@ -72,7 +72,9 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 		t.Fatal(err)
 	}
 	a.token = strings.TrimSpace(confined)
-	a.expectCalls("a push by a confined token", pushCalls, func() { a.begin(); a.push() }, a.push)
+	withoutTrunk := maps.Clone(pushCalls)
+	withoutTrunk["refs.read"], withoutTrunk["refs.terms"] = 3, 3
+	a.expectCalls("a push by a confined token", withoutTrunk, func() { a.begin(); a.push() }, a.push)
 }
 
 // withNewBranch adds what a push costs more if its branch is new.
