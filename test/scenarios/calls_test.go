@@ -27,7 +27,7 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"refs.names": 1, "refs.member_names": 1, "cache": 2, "refs.read": 4, "refs.terms": 4, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{"refs.names": 1, "refs.member_names": 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. On a busy machine they take about 7,900, 1,250 and 3,900.
+	// unitMemory is for a push and its five fetches. On a busy machine they take about 8,750, 1,300 and 4,100.
 	unitMemory = costs{allocations: 9000, allocatedKB: 1500, gatewayAllocations: 4500}
 )
 
@@ -160,18 +160,25 @@ func (a *agent) expectCalls(what string, most costs, prepare, command func()) {
 	a.t.Logf("%s: %v", what, own)
 }
 
-// expectMemory checks what all the nodes allocate on average, beyond what they do when idle for as long.
+// expectMemory checks what all the nodes allocate on average, beyond what they do when idle for as long. Maintenance adds to
+// some windows, and a change adds to all. So each figure must fit in one of a few.
 func (a *agent) expectMemory() {
-	const units = 64
-	var took time.Duration
-	busy := a.costOf(func() { took = a.pushAndFetch(units) })
-	idle := a.costOf(func() { time.Sleep(took) })
-	for name, most := range unitMemory {
-		each := (busy[name] - idle[name]) / units
-		a.t.Logf("%s: %d for a push and five fetches, beside %d of the background's", name, each, idle[name]/units)
-		if each > most || busy[name] == 0 {
-			a.t.Errorf("a push and five fetches may cost %d %s, and cost %d", most, name, each)
+	const units, windows = 64, 5
+	over := maps.Clone(unitMemory)
+	for window := 0; window < windows && len(over) > 0; window++ {
+		var took time.Duration
+		busy := a.costOf(func() { took = a.pushAndFetch(units) })
+		idle := a.costOf(func() { time.Sleep(took) })
+		for name, most := range over {
+			each := (busy[name] - idle[name]) / units
+			a.t.Logf("%s: %d for a push and five fetches, beside %d of the background's", name, each, idle[name]/units)
+			if each <= most && busy[name] > 0 {
+				delete(over, name)
+			}
 		}
+	}
+	for name, most := range over {
+		a.t.Errorf("a push and five fetches may cost %d %s, and cost more in each of %d windows", most, name, windows)
 	}
 }
 
