@@ -44,12 +44,28 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, int
 	*streamsOf(transport) = guardedDialer{countedTransport{delayingAcks(*streamsOf(transport)), creds}, creds}
 	e.posts = (*postsOf(transport)).(*http.Transport)
 	*postsOf(transport) = askingFirst{countedTransport{e.posts, creds}}
+	if how.alone {
+		*streamsOf(transport), *postsOf(transport) = unremovable{*streamsOf(transport)}, unremovable{*postsOf(transport)}
+	}
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)
 		}
 	}
 	*slot = e.sender
+}
+
+// unremovable is for the survivor of a recovery, which dials its former peers as it replays its log. One whose history has removed it
+// says so, and etcd would stop. If it is removed later, it finds out by its log, or by isLeftBehind.
+type unremovable struct{ http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (t unremovable) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(r)
+	if err == nil && (response.StatusCode == http.StatusGone || response.StatusCode == http.StatusForbidden) {
+		response.StatusCode = http.StatusServiceUnavailable
+	}
+	return response, err
 }
 
 // delayingAcks is for streams, whose messages go one way, and would each be acknowledged in a packet of its own.
