@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -24,10 +25,26 @@ func isPushed(kind byte, e oldEntry) bool {
 	return (kind == kindView || kind == kindHint) && e.value == "p"
 }
 
-// keepNames moves the refs that each caller has fetched by name to the members of its shard.
+// keepNames moves the refs that each caller has fetched by name to the members of its shard. It follows declareFleets.
 func keepNames(ctx context.Context, s Stores) error {
+	credentials := map[string]*auth.Credential{}
+	for _, c := range s.Catalog.Credentials() {
+		credentials[auth.ShortID(c.ID)] = c
+	}
+	// Such a view has what a whole fleet pushed, which no one of it need be listed.
+	isFleetsView := func(set oldSet) bool {
+		user, id, _ := strings.Cut(set.name, "\x00")
+		if user == "\n"+id { // It has no user name.
+			user = ""
+		}
+		if set.kind != kindView || credentials[id] == nil {
+			return false
+		}
+		_, isUndeclared := credentials[id].WithSharedUsers([]string{user})
+		return !isUndeclared
+	}
 	return s.scanOldIndex(ctx, string([]byte{kindView, kindHint}), func(ctx context.Context, sets []oldSet) error {
-		for names := range slices.Chunk(namesIn(sets), namesPerLoad) {
+		for names := range slices.Chunk(namesIn(slices.DeleteFunc(sets, isFleetsView)), namesPerLoad) {
 			if err := s.ObjectDB.RefDB.Names().LoadNames(ctx, names); err != nil {
 				return err
 			}
