@@ -1,14 +1,14 @@
-# A push through a node that has just been cut off takes up to 9 s to fail, and not 4
+# A landing through a node that has just been cut off takes up to 10 s to end, and not 4
 
-**Open.**
+**Open** for landings. It is fixed for other writes.
 
 **Found by** the simulation's rule `refusal`.
 
-**How it shows.** A push that is in flight when its node is cut off ends as "outcome unknown" after 9.0 s. Some that begin in the next two seconds fail after 5 to 7 s. Every answer is true.
+**How it shows.** A landing that is in flight when its node is cut off ends after 6 to 10 s, mostly as "outcome unknown". Every answer is true.
 
-**Cause.** Each step has a timeout of its own. A push that was forwarded waits `ShardCall` for its leader in `Entrust`, and then `Resolve` in `Void`, though the node has given up on that shard by then.
-It is [the bug of a swap in doubt](swap-in-doubt-outwaits-its-shard.md), in the path that its fix did not cover. The waits of 5 to 7 s were not traced.
+**Cause.** Each step had a timeout of its own. A request now has [one wait for shards that are down](../no-index.md#one-wait-for-a-dead-shard). But a landing waits for queues, and not for shards:
+first for each silent node's, then for its own node's, which reads on no request's behalf, and last for a late answer from the others.
 
-**A way to fix it.** Give each request one deadline, and one set of the shards that have failed it.
+**A way to fix it.** Have a landing that has waited `ShardCall` ask whether its branch's shard can be reached, and stop if not.
 
-**Test.** `TestANodeThatIsCutOffGivesUpOnAWriteWhenItGivesUpOnItsShard` in `test/simulation`.
+**Test.** `TestANodeThatIsCutOffGivesUpOnALandingWhenItGivesUpOnItsShard` in `test/simulation`. The test before it holds other writes to the bound.
