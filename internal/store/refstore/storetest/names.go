@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -70,10 +71,15 @@ func namesAreKept(f Fixture) {
 	if _, refs := f.Recall(refstore.NameQuery{Caller: ann, Own: 2}); !slices.Equal(refs, []string{"a", "c"}) {
 		f.Errorf("the latest two are %q", refs)
 	}
-	if err := f.Store.Forget(f.Context(), before.Names); err != nil {
-		f.Fatal(err)
+	for until := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) { // A name that was forgotten may come back.
+		err := f.Store.Forget(f.Context(), before.Names)
+		_, refs := f.Recall(refstore.NameQuery{Caller: ann, Own: 9})
+		if err == nil && slices.Equal(refs, []string{"a"}) {
+			break
+		} else if err != nil || time.Now().After(until) || !slices.Contains(refs, "a") {
+			f.Fatalf("only a was remembered again, and %q are left: %v", refs, err)
+		}
 	}
-	f.WantNames(ann, "a") // It was remembered again.
 
 	bob := f.Caller("bob", "t")
 	if err := f.Store.LoadNames(f.Context(), []refstore.Name{{Caller: bob, Ref: "old", Stamp: 1}, {Caller: bob, Ref: "new", Stamp: 2}}); err != nil {

@@ -51,9 +51,9 @@ type nameWrite struct {
 
 func (w *nameWrite) Weight() int { return len(w.Rows) }
 
-func newNameBatcher(write func([]*nameWrite)) batch.Batcher[*nameWrite] {
+func newNameBatcher(inFlight int, write func([]*nameWrite)) batch.Batcher[*nameWrite] {
 	return batch.Batcher[*nameWrite]{
-		MaxInFlight: batch.PipelineDepth, MaxWaiting: maxWaitingWrites, MaxWeight: writeRows, Start: batch.InBackground(write),
+		MaxInFlight: inFlight, MaxWaiting: maxWaitingWrites, MaxWeight: writeRows, Start: batch.InBackground(write),
 	}
 }
 
@@ -169,6 +169,7 @@ func (r *replica) replicateNames(ctx context.Context, writes []*nameWrite) error
 func writeQuorum(voters, planned int) int { return max(voters/2+1, voters-max(planned-1, 2)/2) }
 
 // sendLateNames gives every member a copy, so that a recovery from any one of them loses little. No answer depends on that.
+// The copies go in order, so that a removal follows its name.
 func (r *replica) sendLateNames(writes []*nameWrite) {
 	rows := map[string][]proto.NameRow{}
 	for _, w := range writes {
@@ -243,7 +244,7 @@ func isExact(cl proto.LeaderClaim, answers []proto.NamesReply) bool {
 	return meetsEveryWrite && isMajority(cl, answers)
 }
 
-// judgeAbsent says whether it is worth waiting for the voters that did not answer. It is not if the cluster is replacing them all.
+// judgeAbsent says whether it is worth waiting for the voters that did not answer. It is not if all are silent, and being replaced.
 func (r *replica) judgeAbsent(cl proto.LeaderClaim, answers []proto.NamesReply) proto.NamesVerdict {
 	state := r.pool.Catalog.State()
 	for _, voter := range cl.Voters {
@@ -252,7 +253,7 @@ func (r *replica) judgeAbsent(cl proto.LeaderClaim, answers []proto.NamesReply) 
 		stays := slices.ContainsFunc(state.Shards[r.id].Members, func(id cluster.NodeID) bool {
 			return state.Nodes[id].Addr == addr && !state.Nodes[id].Dead
 		})
-		if stays && !answered {
+		if mayAnswer := stays || r.pool.Calls.Alive(addr); mayAnswer && !answered {
 			return proto.NamesUnsure
 		}
 	}

@@ -88,7 +88,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.brimBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
-	r.refs, r.nameWrites, r.lateNames = server.Refs, newNameBatcher(r.commitNames), newNameBatcher(r.sendLateNames)
+	r.refs, r.nameWrites, r.lateNames = server.Refs, newNameBatcher(batch.PipelineDepth, r.commitNames), newNameBatcher(1, r.sendLateNames)
 	r.commits = batch.Batcher[*proposal]{
 		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,
 		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
