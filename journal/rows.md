@@ -32,6 +32,28 @@ The cost of the second copy is a second write when a ref comes into use. It runs
 - **That the partition could be closed everywhere.** [Not with two sets of shards](bugs/push-across-a-cut-still-misses-its-branch.md).
 - **The first model** had a process for each actor, and passed 20 million states without ending. With each doomed step cut short, the three models take 9 s, with 22 broken variants.
 
+## Counts
+
+`scripts/bench owned`: 400 pushes a second from 200 users, with a shard for each node. Each figure is from one run on a crowded machine, so only the calls mean much.
+"Tables alone" is this code with no layout. It uses the tables' tips, which the first simple form read again.
+
+| Calls for a push | 12 nodes: 1 branch | 67 | 500 | 48 nodes: 67 |
+|---|---|---|---|---|
+| The first simple form | 18 | 34 | 53 | 83 |
+| Tables alone | | 16.7 | collapsed to 26 pushes a second | 17.0 |
+| Rows | 24.9 | 20.4 | 21.1 | 25.4 |
+| Rows, 3 s after every branch was made | 22.3 | 20.6 | 37.0 | |
+
+- The first row and the last had a warm-up of 3 s. The others had 25 s, so that the old branches were idle.
+- With one branch each, the repository is small enough to be listed whole, which costs 3.4 calls and their terms.
+- **Tables alone take fewer calls at 67 branches,** since an aggregator asks the shards in rounds. But a push waits for those: its median was 24 ms against 8 on 12 nodes, and 477 ms against 30 on 48.
+  They also cannot name a dead shard's refs.
+- **From 12 nodes to 48 the calls rose by 25%, where the aim was 15%.** Half of that is reads and their terms, 10.9 to 13.4, as fewer share a call or find a member on the gateway. That ends at two calls for each read.
+  The rest is the relay of trunk's record, and work that each node does by the clock.
+- Of the 20.4, notices and settling are 0.9, the homes about 4, and the refs in use about 5. Each user here pushes twice a second, and one at the target once in 15 s.
+
+An upgrade from 0.4 of 301,501 refs and 4,500 users, on nine nodes, advertised after 5 s. The tables were built after 8 s, and the rows after 12 s.
+
 ## What is left
 
 - The [partition of two domains](bugs/push-across-a-cut-still-misses-its-branch.md), and [tokens of one parent](bugs/token-crowds-a-name.md).
