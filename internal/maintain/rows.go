@@ -27,8 +27,8 @@ func (s *shardOwner) settleRows(ctx context.Context) (time.Duration, error) {
 			s.sweptBefore = layouts[0].ID
 		}
 	}
-	if more {
-		return 0, err
+	if more { // It still rests, since those that it took on may all have to wait.
+		return eager.tick() / 2, err
 	}
 	return s.pace().tick() / 2, err
 }
