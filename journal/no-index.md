@@ -50,5 +50,8 @@ time without an answer, and ends only calls to shards that are down. A first ver
 ## The migration
 
 The old entries lie in the Pebble that lists each node's packs, as lists that a merge operator joined and trimmed. Pebble's default operator joins too, so under the old
-name it opens those files, and the reader keeps the latest entry of each member. All four releases have the same keys and entries. The leader reads every node by partitions,
+name it opens those files, and the reader keeps the latest entry of each member. All four releases have the same keys and entries, though the real programs showed that 0.1 ends a fetched name with `?`, and that 0.1 and 0.2 noted a fleet's pushes as they did its fetches. The leader reads every node by partitions,
 and goes on without a minority. Each node deletes its share once the cluster is in format 5, so a kill at any point only repeats the step.
+
+Release 0.4 made 3,015,000 branches for 45,000 users on six nodes, and kept 1.45 million fetched names. The folders were in memory, on 26 cores that others kept at a load of about 150.
+In one run, a push succeeded 93 s after the nodes were started. Each node's 200 MB of index were gone 20 s later, and none took over 2.3 GiB. Real disks and a quiet machine were not measured.

@@ -77,10 +77,9 @@ No node took over 2.3 GiB. What grows with the branches:
 | Work | When | Spread over |
 |---|---|---|
 | Each shard loads its refs | Any start | Its members |
-| One scan of refs, and an entry in the index for each | Always | One node reads all shards at once |
+| One scan of refs. Since [the index went](no-index.md#the-migration), also one write of each fetched name | Always | One node reads all shards at once |
 | One more scan, to settle doubts | From 0.1 and 0.2 | One node |
 | One more, for owners | Before 0.4, if a credential's name has a colon | One node |
-| A rescan by the indexer | Before 0.4 | It goes on while the cluster serves |
 | Transcribing each member, 7 s here | From 0.1 | Its node |
 
 The steps for merge queues read only their records, of repositories from before 0.4. Real disks, branches with commits of their own, and many repositories were not measured.

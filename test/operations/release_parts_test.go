@@ -188,9 +188,6 @@ func ownUnlistedBranches(s *oldSite) func() {
 
 // A reviewer's plain fetch must go on following a branch that it once fetched by name, and must not prune it.
 func fetchedNames(s *oldSite) func() {
-	if s.release == release1 { // It noted only what was pushed.
-		return func() {}
-	}
 	const branch = "agents/reviewed"
 	author, reviewer := s.clone("author"), s.clone("reviewer")
 	change(author, "draft")

@@ -16,6 +16,8 @@ const (
 	kindView = 'v'
 	// kindHint had, under one of these suffixes, those that it had fetched or pushed. With neither, it had a repository's stand-ins.
 	kindHint, fetchedSuffix, pushedSuffix = 'h', " fetched", " pushed"
+	// tentativeSuffix followed a name that release 0.1 noted before it knew that the ref exists.
+	tentativeSuffix = "?"
 
 	namesPerLoad = 4000
 )
@@ -66,7 +68,8 @@ func namesIn(sets []oldSet) (names []refstore.Name) {
 		}
 		who := refstore.Caller{Repo: set.repo, User: user, Credential: strings.TrimSuffix(credential, fetchedSuffix)}
 		for _, e := range set.entries {
-			if name := (refstore.Name{Caller: who, Ref: e.member, Stamp: e.stamp.UnixMicro()}); strings.HasPrefix(e.member, "refs/") {
+			name := refstore.Name{Caller: who, Ref: strings.TrimSuffix(e.member, tentativeSuffix), Stamp: e.stamp.UnixMicro()}
+			if strings.HasPrefix(name.Ref, "refs/") {
 				names = append(names, name)
 				ofCredentials[ofUser(name)] = ofCredentials[ofUser(name)] || who.Credential != ""
 			}

@@ -72,7 +72,7 @@ func TestNamesAreKeptFromAnyMajorityOfTheOldIndex(t *testing.T) {
 	writeOld(t, c.Nodes[1:], 'h', 1, "ann\x00key fetched", ref("b"), removed)
 	writeOld(t, c.Nodes, 'h', 1, "ann\x00 fetched", ref("a"), ref("older-token"))
 	writeOld(t, c.Nodes, 'h', 1, "ann\x00 pushed", ref("tried"))
-	writeOld(t, c.Nodes, 'v', 1, "ann\x00key", pushed, ref("refused"), oldEntry{member: "served", stamp: now})
+	writeOld(t, c.Nodes, 'v', 1, "ann\x00key", pushed, ref("refused?"), oldEntry{member: "served", stamp: now})
 	writeOld(t, c.Nodes, 'h', 1, "\nstand-ins\x00", ref("heads/dev"))
 	writeOld(t, c.Nodes, 'h', 2, "ann\x00key fetched", ref("deleted-repository"))
 	writeOld(t, c.Nodes, 'c', 1, "ann\x00key fetched", ref("another-kind"))
