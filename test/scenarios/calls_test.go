@@ -161,17 +161,19 @@ func (a *agent) expectCalls(what string, most costs, prepare, command func()) {
 }
 
 // expectMemory checks what all the nodes allocate on average, beyond what they do when idle for as long. Maintenance adds to
-// some windows, and a change adds to all. So each figure must fit in one of a few.
+// some windows, and a change adds to all. So it has a few tries, and takes off only the least that idling has cost.
 func (a *agent) expectMemory() {
 	const units, windows = 64, 5
-	over := maps.Clone(unitMemory)
+	over, idleRates := maps.Clone(unitMemory), map[string][]float64{}
 	for window := 0; window < windows && len(over) > 0; window++ {
 		var took time.Duration
 		busy := a.costOf(func() { took = a.pushAndFetch(units) })
 		idle := a.costOf(func() { time.Sleep(took) })
 		for name, most := range over {
-			each := (busy[name] - idle[name]) / units
-			a.t.Logf("%s: %d for a push and five fetches, beside %d of the background's", name, each, idle[name]/units)
+			idleRates[name] = append(idleRates[name], float64(idle[name])/took.Seconds())
+			upkeep := int(slices.Min(idleRates[name]) * took.Seconds())
+			each := (busy[name] - upkeep) / units
+			a.t.Logf("%s: %d for a push and five fetches, beside %d of the background's", name, each, upkeep/units)
 			if each <= most && busy[name] > 0 {
 				delete(over, name)
 			}
