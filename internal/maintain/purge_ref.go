@@ -41,12 +41,17 @@ type RefPurge struct {
 // So every ref that has taken any of it from the purged lines is named.
 func (p RefPurge) Run(ctx context.Context) (Holders, error) {
 	db := p.Store.RefDB
-	pins, err := endGrace(ctx, db, p.Repo.ID, p.Ref)
+	pins, err := p.pins(ctx)
 	if err != nil {
 		return Holders{}, err
 	}
 	dropped := newDroppedHistory(p.Store.NewReader(p.Repo))
-	dropped.read(ctx, p.Ref, p.KeepsRef, pins) // A hidden line may soon lose its packs.
+	dropped.read(ctx, p.Ref, p.KeepsRef, pins) // Their packs may go as soon as their grace has ended.
+	for _, pin := range pins {
+		if err := db.EndGrace(ctx, p.Repo.ID, pin.Line.Name); err != nil && !errors.Is(err, refdb.ErrNoLine) {
+			return Holders{}, err
+		}
+	}
 	lines := linesOf(pins)
 	if err := p.hide(ctx, lines); err != nil {
 		return Holders{}, err
@@ -93,9 +98,9 @@ func (p RefPurge) scan(ctx context.Context, visit func(*refdb.Record)) error {
 	return nil
 }
 
-// endGrace returns the pins of the lines that a ref has left, once all of them have served their time.
-func endGrace(ctx context.Context, db *refdb.DB, repo cluster.RepoID, ref string) (pins []*refdb.Record, _ error) {
-	for pin, err := range db.Pins(ctx, repo, ref) {
+// pins returns those of the lines that the ref has left.
+func (p RefPurge) pins(ctx context.Context) (pins []*refdb.Record, _ error) {
+	for pin, err := range p.Store.RefDB.Pins(ctx, p.Repo.ID, p.Ref) {
 		if err != nil {
 			return nil, err
 		}
@@ -105,11 +110,6 @@ func endGrace(ctx context.Context, db *refdb.DB, repo cluster.RepoID, ref string
 	}
 	if len(pins) == 0 {
 		return nil, ErrNothingToPurge
-	}
-	for _, pin := range pins {
-		if err := db.EndGrace(ctx, repo, pin.Line.Name); err != nil && !errors.Is(err, refdb.ErrNoLine) {
-			return nil, err
-		}
 	}
 	return pins, nil
 }

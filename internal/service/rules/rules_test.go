@@ -3,6 +3,8 @@ package rules
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
 )
@@ -246,5 +249,17 @@ func BenchmarkSearchingSource(b *testing.B) {
 		if found, _ := findSecret(b.Context(), source, 0); found.name != "" {
 			b.Fatal(found.name)
 		}
+	}
+}
+
+func TestAServiceThatNeverAnswersLetsNothingPass(t *testing.T) {
+	t.Parallel()
+	ended := make(chan struct{})
+	service := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-ended }))
+	defer service.Close()
+	defer close(ended)
+	found, err := Set{{Name: "ours", Ask: cluster.Webhook{URL: service.URL}}}.Ask(t.Context(), auth.Keys{}, Question{}, &Update{})
+	if err != nil || len(found) != 1 || !found[0].Undecided {
+		t.Errorf("got %v and %v", found, err)
 	}
 }
