@@ -80,7 +80,7 @@ func TestWhatIsTakenPassesTheJudgeAndWhatIsRefusedFailsIt(t *testing.T) {
 		if found := refusal.FindStringSubmatch(answer); found != nil {
 			outcome = "refused"
 			if r := g.rules[found[1]]; !r.binds(tried.ref, who) || !g.breaks(r, tried) && !g.mergeBreaks(r, tried, answer) {
-				t.Fatalf("a refusal passes the judge: %s", where)
+				t.Fatalf("a refusal passes the judge: %s\n%s", where, g.graph(tried.new))
 			}
 		}
 		for ref, tip := range g.tips {
@@ -91,7 +91,7 @@ func TestWhatIsTakenPassesTheJudgeAndWhatIsRefusedFailsIt(t *testing.T) {
 			taken := update{ref: ref, old: before[ref], new: tip, trunk: before[trunk], merged: tried.toMerge}
 			for name, r := range g.rules {
 				if r.binds(ref, who) && (g.breaks(r, taken) || tried.toMerge && g.breaks(r, tried)) {
-					t.Fatalf("%s was taken for %s, and breaks the rule %s: %s", tip, ref, name, where)
+					t.Fatalf("%s was taken for %s, and breaks the rule %s: %s\n%s", tip, ref, name, where, g.graph(tip))
 				}
 			}
 		}
@@ -202,6 +202,12 @@ func (g *game) sync() {
 			g.had[ref], g.commits = append(g.had[ref], id), append(g.commits, id)
 		}
 	}
+}
+
+// graph shows the latest history of a commit, and the latest tips of trunk.
+func (g *game) graph(tip string) string {
+	had := g.had[trunk]
+	return fmt.Sprintln(g.git.Run("log", "--graph", "-30", "-c", "--name-only", "--format=%h %D", tip, g.tips[trunk]), "\ntrunk has had", had[max(len(had)-4, 0):])
 }
 
 func (g *game) line() string  { return fmt.Sprintln("line", g.Uint64()) }
