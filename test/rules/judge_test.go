@@ -28,14 +28,10 @@ func (g *game) breaks(r rule, u update) bool {
 	if u.new == "" || u.new == u.old {
 		return false
 	}
-	args := []string{"rev-list", u.new}
-	for _, known := range []string{u.old, u.trunk} {
-		if known != "" {
-			args = append(args, "^"+known)
-		}
-	}
-	for commit := range strings.FieldsSeq(g.git.Run(args...)) {
-		if g.commitBreaks(r, commit, u.merged) {
+	// "rev-list NEW ^OLD" goes by dates, and lists too much where a commit is older than its parent, as the queue's make them here.
+	known := g.git.Run(append([]string{"rev-list", u.trunk}, strings.Fields(u.old)...)...)
+	for commit := range strings.FieldsSeq(g.git.Run("rev-list", u.new)) {
+		if !strings.Contains(known, commit) && g.commitBreaks(r, commit, u.merged) {
 			return true
 		}
 	}
