@@ -20,6 +20,10 @@ A commit that the merge queue has signed is not trusted in general, though the f
 branch would then launder an unsigned commit. It passes only a rule that covers every branch.
 
 A cached record of trunk is enough to accept a push, so that rules add no read. A refusal reads trunk and the ref, and judges again.
+That was first thought to hold for any trunk. But one that may be forced can lose commits which the cached record still excuses, so such a trunk is read
+whenever it matters, unless its shard is silent. A mirror's force-push of a protected trunk can still be missed for a second.
+
+The slow judge once blamed a sound push. `git rev-list NEW ^OLD` goes by dates, and listed a commit that trunk had. The judge now subtracts whole histories.
 
 ## Cost
 

@@ -22,11 +22,13 @@ import (
 )
 
 // A format covers all that a backup stores, the formats of packs and of the ref log included. A partial backup has one of its own,
-// since an earlier release would take it for whole, and prune the last copy of what it leaves out.
+// since an earlier release would take it for whole, and prune the last copy of what it leaves out. So has one with rules on content,
+// which an earlier release would restore without them.
 const (
 	wholeFormat   = 1
 	partialFormat = 2
-	format        = partialFormat
+	rulesFormat   = 3
+	format        = rulesFormat
 )
 
 const (
@@ -199,6 +201,9 @@ func (m *manifest) write(ctx context.Context, store Store, dir string) error {
 	stored := envelope{wholeFormat, digest(body), body}
 	if len(m.LeftOut) > 0 {
 		stored.Format = partialFormat
+	}
+	if len(decodeSettings(m.Settings).ContentRules) > 0 {
+		stored.Format = rulesFormat
 	}
 	if err == nil {
 		body, err = json.Marshal(stored)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -71,6 +72,21 @@ func TestTheBackupsOfEveryReleaseRestoreWhole(t *testing.T) {
 		must(job.Restore(t.Context(), ""))
 		if got, want := w.checked("copy").inventory(), must(os.ReadFile(filepath.Join(dir, "inventory.txt"))); got != string(want) {
 			t.Errorf("%s gives\n%s\nand should give\n%s", dir, got, want)
+		}
+	}
+}
+
+func TestAReleaseThatHasNoRulesOnContentCannotReadABackupThatHasSome(t *testing.T) {
+	for settings, wantsNewer := range map[string]bool{`{"name":"a"}`: false, `{"content_rules":[{"name":"a","secrets":true}]}`: true} {
+		store, m := folder(t.TempDir()), manifest{}
+		m.ID, m.Settings = "000001-a", json.RawMessage(settings)
+		if err := m.write(t.Context(), store, "dir"); err != nil {
+			t.Fatal(err)
+		}
+		var stored envelope
+		text, err := get(t.Context(), store, manifestPath("dir", m.ID), 0, whole)
+		if err != nil || json.Unmarshal(text, &stored) != nil || stored.Format > partialFormat != wantsNewer {
+			t.Errorf("with %s, the format is %d (%v)", settings, stored.Format, err)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // maxUnsentCommits bounds the commits that one walk reads from other refs (I7). Those that were sent pay their own way.
@@ -176,7 +177,7 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 	if h.trunk == nil {
 		var root objectdb.Root
 		if h.trunkRecord == nil {
-			h.trunkRecord, err = h.push.store.RefDB.RecentTrunk(ctx, h.push.Repo)
+			h.trunkRecord, err = h.readTrunk(ctx)
 		}
 		if err == nil && h.trunkRecord.Exists() {
 			root, err = h.reader.TipRoot(ctx, h.trunkRecord)
@@ -187,6 +188,20 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 		h.trunk = &root
 	}
 	return reaches(ctx, h.trunk, n)
+}
+
+// readTrunk returns a record by which an update may be accepted. If trunk only grows, an old one excuses no more than the truth
+// would. Otherwise it may have commits that were since forced away, so it serves only while trunk's shard is silent.
+func (h *history) readTrunk(ctx context.Context) (*refdb.Record, error) {
+	repo, db := h.push.Repo, h.push.store.RefDB
+	if rule := repo.RuleFor(repo.Trunk); !rule.NoForce || !rule.NoDelete {
+		brief, cancel := context.WithTimeout(ctx, timeouts.Optional)
+		defer cancel()
+		if record, err := db.Read(brief, repo.ID, repo.Trunk); err == nil {
+			return record, nil
+		}
+	}
+	return db.RecentTrunk(ctx, repo)
 }
 
 func (n *node) stored() *objectdb.Root { return &objectdb.Root{Root: n.Root, Line: n.on} }

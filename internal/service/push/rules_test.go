@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -91,12 +92,23 @@ func TestToMergeTrunkChangesNothingThoughThisNodeHasAnOldRecordOfIt(t *testing.T
 	c.Push(topic, own, git.Pack(own, first))
 	trunk := edits(git, first, "docs/c", 2)
 	c.Gateway(c.Refs, c.Packs).Push(Trunk, trunk, git.Pack(trunk, first))
-	c.Repo.ContentRules = []cluster.ContentRule{fixedDocs}
+	c.Repo.ContentRules, c.Repo.Rules = []cluster.ContentRule{fixedDocs}, cluster.NewRepo("").Rules
 
 	merged := git.Commit(Files{"src/a": "both"}, trunk, own)
 	c.Push(topic, merged, git.Pack(merged, own))
 	undone := git.Commit(Files{"docs/c": "c"}, merged, first)
 	wantRule(t, c.Try(topic, undone, git.Pack(undone, merged)), fixedDocs)
+}
+
+func TestWhatHasJustBeenForcedOffTrunkIsNoLongerExcused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // No time passes, so this node's record of trunk stays young.
+		c, git, first := start(t)
+		dropped := edits(git, first, "docs/c", 1)
+		c.Push(Trunk, dropped, git.Pack(dropped, first))
+		c.Gateway(c.Refs, c.Packs).Push(Trunk, first, nil)
+		c.Repo.ContentRules = []cluster.ContentRule{fixedDocs}
+		wantRule(t, c.Try(topic, dropped, nil), fixedDocs)
+	})
 }
 
 func TestARuleThatIsAddedInMidPushBindsIt(t *testing.T) {
@@ -272,6 +284,7 @@ func (w *wideTree) commit(parent object.ID, n int) (object.ID, []byte) {
 // That returns one which makes it, and says how much work it was.
 func startWide(tb testing.TB, fanOut int) (*Cluster, func() func() int64) {
 	c, git := NewCluster(tb), NewClient()
+	c.Repo.Rules = cluster.NewRepo("").Rules
 	w := newWideTree(git, fanOut)
 	first := git.CommitTree(w.add(w.top))
 	c.Push(Trunk, first, git.Pack(first))
