@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // fetchEach fetches some branches by name, a hundred to a command.
@@ -278,6 +279,20 @@ func TestEachCallerIsToldOnceThatNamesMayBeLost(t *testing.T) {
 			w.state.NamesLost = time.Now()
 			if told := []bool{isTold(ann), isTold(ann), isTold(bob)}; !slices.Equal(told, []bool{true, false, true}) {
 				t.Errorf("ann, ann and bob are told: %v", told)
+			}
+		}
+	})
+}
+
+func TestAPushIsShownItsLatestNamesOrFails(t *testing.T) {
+	knownbug.Expect(t, "push-does-without-its-names", "the push is not shown")
+	inWorld(t, 30, func(w *world) {
+		v, ann := w.gateway(), w.user("ann")
+		w.wantFetch(v, ann, byName("others/1"), "others/1")
+		v.names = deadNames{}
+		if listing, err := v.ForPush(w.t.Context(), ann); err == nil {
+			if got, _ := names(listing.Refs); !slices.Contains(got, "others/1") {
+				t.Errorf("the push is not shown others/1: %v", got)
 			}
 		}
 	})

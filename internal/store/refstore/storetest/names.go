@@ -90,10 +90,12 @@ func namesAreKept(f Fixture) {
 	want := map[string]bool{"ann a": true, "anne x": true, "bob old": true, "bob new": true}
 	for user := range 3 {
 		var refs []string
-		for i := range 3000 {
+		for i := range 1500 { // They fill more than a page.
 			refs, want[fmt.Sprint(user, " ", i)] = append(refs, fmt.Sprint(i)), true
 		}
-		f.Remember(f.Caller(fmt.Sprint(user), "t"), refs...)
+		for some := range slices.Chunk(refs, 100) {
+			f.Remember(f.Caller(fmt.Sprint(user), "t"), some...)
+		}
 	}
 	for _, n := range f.AllNames() {
 		isForgotten := n.Caller == ann && n.Ref != "a" // It may come back.

@@ -300,7 +300,7 @@ func (r *replica) askVoters(
 	}
 	began, late := time.Now(), time.NewTimer(r.nameTiming.HedgeAfter())
 	defer late.Stop()
-	ctx, cancel := timeouts.WithStretched(ctx, timeouts.Quorum)
+	ctx, cancel := timeouts.WithStretched(ctx, timeouts.Commit)
 	defer cancel()
 	for ask(len(cl.Voters)/2 + 1); pending > 0 && !enough(answers); {
 		select {

@@ -123,17 +123,6 @@ func decodeNameSet(value []byte) (s nameSet) {
 	return nameSet{stamp, count}
 }
 
-func getNameSet(from pebble.Reader, key string) (nameSet, error) {
-	value, closer, err := from.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nameSet{}, nil
-	} else if err != nil {
-		return nameSet{}, err
-	}
-	defer closer.Close()
-	return decodeNameSet(value), nil
-}
-
 func stampKey(key string, stamp int64) []byte {
 	set := proto.SetOf(key)
 	return append(binary.BigEndian.AppendUint64([]byte(byStamp+set), ^uint64(stamp)), key[len(set):]...)
@@ -145,10 +134,10 @@ func (t *nameTable) write(rows []proto.NameRow, most int) (held int, isFull bool
 	err := t.use(func() error {
 		t.writing.Lock()
 		defer t.writing.Unlock()
-		b, grew := t.db.NewIndexedBatch(), false
+		b, grew := &nameBatch{Batch: t.db.NewBatch(), db: t.db, values: map[string]nameSet{}}, false
 		defer b.Close()
 		for i := range rows {
-			set, isNew, err := writeName(b, &rows[i])
+			set, isNew, err := b.write(&rows[i])
 			if err != nil {
 				return err
 			}
@@ -157,7 +146,7 @@ func (t *nameTable) write(rows []proto.NameRow, most int) (held int, isFull bool
 				return nil
 			}
 		}
-		err := b.Commit(pebble.NoSync)
+		err := b.commit()
 		if grew {
 			t.added.Add(1)
 		}
@@ -166,39 +155,68 @@ func (t *nameTable) write(rows []proto.NameRow, most int) (held int, isFull bool
 	return held, isFull, err
 }
 
-func writeName(b *pebble.Batch, row *proto.NameRow) (set nameSet, isNew bool, err error) {
+// nameBatch is a batch that reads its own writes. No write to a batch fails.
+type nameBatch struct {
+	*pebble.Batch
+	db *pebble.DB
+	// values are the keys of byName and bySet that it changes. A zero one is to be deleted.
+	values map[string]nameSet
+}
+
+func (b *nameBatch) get(key string) (nameSet, error) {
+	if value, isChanged := b.values[key]; isChanged {
+		return value, nil
+	}
+	value, closer, err := b.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nameSet{}, nil
+	} else if err != nil {
+		return nameSet{}, err
+	}
+	defer closer.Close()
+	return decodeNameSet(value), nil
+}
+
+func (b *nameBatch) write(row *proto.NameRow) (set nameSet, isNew bool, err error) {
 	setKey := bySet + proto.SetOf(row.Key)
-	if set, err = getNameSet(b, setKey); err != nil {
+	if set, err = b.get(setKey); err != nil {
 		return set, false, err
 	}
 	if row.Stamp == 0 {
 		row.Stamp = max(clock.Now().UnixMicro(), set.stamp+1)
 	}
-	old, err := getNameSet(b, byName+row.Key)
-	exists := old.stamp != 0
-	changes := row.Stamp > old.stamp
+	old, err := b.get(byName + row.Key)
+	exists, changes := old.stamp != 0, row.Stamp > old.stamp
 	if row.Removed {
 		changes = exists && row.Stamp >= old.stamp
 	}
 	if err != nil || !changes {
 		return set, false, err
 	}
-	// No write to a batch fails.
 	if exists {
 		set.count--
 		_ = b.SingleDelete(stampKey(row.Key, old.stamp), nil)
 	}
-	if row.Removed {
-		_ = b.Delete([]byte(byName+row.Key), nil)
-	} else {
-		set = nameSet{max(set.stamp, row.Stamp), set.count + 1}
-		_ = b.Set([]byte(byName+row.Key), nameSet{stamp: row.Stamp}.encode(), nil)
+	var name nameSet
+	if !row.Removed {
+		name, set = nameSet{stamp: row.Stamp}, nameSet{max(set.stamp, row.Stamp), set.count + 1}
 		_ = b.Set(stampKey(row.Key, row.Stamp), nil, nil)
+	} else if set.count == 0 {
+		set = nameSet{}
 	}
-	if set.count == 0 {
-		return set, false, b.Delete([]byte(setKey), nil)
+	b.values[byName+row.Key], b.values[setKey] = name, set
+	return set, !exists, nil
+}
+
+func (b *nameBatch) commit() error {
+	for key, value := range b.values {
+		if value == (nameSet{}) {
+			_ = b.Delete([]byte(key), nil)
+		} else {
+			_ = b.Set([]byte(key), value.encode(), nil)
+		}
 	}
-	return set, !exists, b.Set([]byte(setKey), set.encode(), nil)
+	return b.Commit(pebble.NoSync)
 }
 
 // sync returns once every name that has been written is durable. A new stamp alone is not worth an fsync.
