@@ -218,8 +218,8 @@ func (db *DB) RecentSharedLines(ctx context.Context, repo cluster.RepoID) (curre
 	return slices.DeleteFunc(records, isPrivate), slices.DeleteFunc(db.standbys(ctx, unread...), isPrivate)
 }
 
-// SharedLabel is that of every ref whose line is shared. No owner has it, since no credential has an empty name.
-var SharedLabel = xxhash.Sum64String("\n")
+// SharedLabel is that of every ref whose line is shared. No owner has it, since no name has a NUL.
+var SharedLabel = xxhash.Sum64String("\x00shared")
 
 // SharedRefs asks every shard for the refs whose lines are shared, and returns the latest of those to move.
 func (db *DB) SharedRefs(ctx context.Context, repo cluster.RepoID, limit int) (refs []string, _ error) {

@@ -750,3 +750,16 @@ func TestRefsAlongOneHistoryDoNotEachStoreIt(t *testing.T) {
 		})
 	}
 }
+
+// A partial clone may commit a file that it was promised by a branch which its push is not shown.
+func TestAFileOfASharedLineIsFoundThoughTheCacheIsLost(t *testing.T) {
+	c, git, first := start(t)
+	release := git.Commit(Files{"fix": "promised"}, first)
+	if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, c.Push("refs/heads/release", release, git.Pack(release, first)).Line.Name); err != nil {
+		t.Fatal(err)
+	}
+	c.Cache.Lose()
+	tip := git.Commit(Files{"fix": "promised", "mine": "1"}, first)
+	c.Push(topic, tip, git.Pack(tip, release))
+	c.Check(git, topic)
+}

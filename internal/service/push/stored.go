@@ -32,7 +32,7 @@ type stored struct {
 	trunkLine line.ID
 
 	// These say which further lines have been taken in.
-	hasParents, hasTips, widened, hasFormerLines, hasStandbys bool
+	hasParents, hasTips, widened, hasFormerLines, hasSharedRefs, hasStandbys bool
 	// blocked is set once a shard has failed the search for a commit. What else is missing is most likely on that commit's line.
 	blocked bool
 	// hopeless is set once the ref, or the pack, that these lines serve is known to lack something. Other refs may be sound.
@@ -214,6 +214,26 @@ func (s *stored) addFormerLines(ctx context.Context) bool {
 	}
 	s.failure = failure
 	s.scope.OpenPacks(ctx)
+	return true
+}
+
+// addSharedRefs takes in the recent shared lines that the cache has forgotten. It reports false if it did so before.
+// No failure counts, since a client has no right to leave out what it was not shown.
+func (s *stored) addSharedRefs(ctx context.Context) bool {
+	if s.hasSharedRefs || s.failure != nil {
+		return false
+	}
+	s.hasSharedRefs = true
+	refs, _ := s.reader.RefDB.SharedRefs(ctx, s.push.Repo.ID, refdb.MaxSharedLines)
+	cached := s.reader.RefDB.SharedNames(ctx, s.push.Repo.ID)
+	refs = slices.DeleteFunc(refs, func(ref string) bool {
+		return slices.ContainsFunc(cached, func(name line.Name) bool { return name.Ref == ref })
+	})
+	if len(refs) > 0 {
+		records, _ := s.reader.RefDB.ReadAll(ctx, s.push.Repo.ID, refs)
+		s.addAll(ctx, records)
+		s.failure = nil
+	}
 	return true
 }
 
@@ -404,6 +424,9 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 	}
 	looksOn := func() bool { return !found && err == nil && s.isWorthSeeking(id) }
 	if looksOn() && s.addFormerLines(ctx) {
+		e, found, err = s.entryAtHand(ctx, id)
+	}
+	if looksOn() && s.addSharedRefs(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if looksOn() && s.push.Lister != nil {
