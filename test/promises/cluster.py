@@ -327,10 +327,9 @@ class Cluster:
         self.kill(dead)
         for other in self.random.sample(apart, len(apart))[:1]:
             time.sleep(3)
-            with self.span("two zones"):
-                self.kill(other)
-                self.start(other)
-                wait_for(lambda: self.call(other, "GET", "/readyz")[0] == 200, PATIENCE)
+            self.kill(other)
+            self.start(other)
+            wait_for(lambda: self.call(other, "GET", "/readyz")[0] == 200, PATIENCE)
         self.hold("two apart", [dead], least=SETTLE + 8)
         self.start(dead)
 
