@@ -35,3 +35,34 @@ Two models that wrote none of the code recorded what clients sent and got while 
 
 [The second reading](second-reading-0.5.md) has the verdicts. Three easings stand: the test of a memory snapshot waits for a witness, two long cases of the model of forks shrank,
 and the simulation's `failover` and `refusal` were loosened after they failed. No one else has read the changes to `landing-bomb.txtar` and to the test of earlier releases.
+
+## The removal of the index
+
+A model that wrote none of the server checked each mechanism as it landed, on six cores of its own.
+
+| Run | At | Result |
+|---|---|---|
+| `outages` | 434bbe56 | **Failed** `recovery`. [Requests walked 256 lines](bugs/outage-sends-pushes-through-every-ref.md), and waited 250 ms for the dead shard on each. So the load was not the cause of the earlier failures. |
+| Its outages alone, with that wait cut to 1 ms | 434bbe56 | **Failed** `recovery` after the third, beside a build. The walks still came back as a backlog. An earlier run was stopped once its stacks were taken. |
+| `outages` | 1c23ca10 | Void. Its faults passed, and we deleted its program before it had read everything back. |
+| The promise check, seed 2, six nodes | 434bbe56 | **Failed** `obeyed`, twice. Both nodes had just been killed, and the checker took [Git's words](bugs/git-blames-its-token.md) for a refusal. It now needs the node's own words, which all 625 real refusals had. `ordinary` and `gentle` held. |
+| The same | after the index had gone | No rule broke. It exits 2, since five minutes did not reach a fault for `minority`. |
+| `TestMatrixOfDeadShards` | before 7b9e5c2c | **Failed** `contained` for 30 branches of 48. Trunk's standby copy was on another shard of the same three nodes. It passed once that was fixed. |
+| `disasters-six`, seed 2 | 3562abec | **Failed** `mended` at its ninth disaster, by [a bug that is open](bugs/doomed-pushes-search-every-unlisted-ref.md). We stopped it before it read everything back. |
+| Seven faults on three nodes, seed 2 | 3b4d80c9 | Passed |
+| 15 games of the simulation, on joins, removals, scenarios and cuts of whole shards | several | Passed. Its short part passed six times in a row. Its singles and pairs were not run. |
+| Three bugs put back, in rows, names and tables | | Each broke `owned` or `named` in its first game. None broke `found`, which has never been seen to fail. |
+
+Scripts then tried each new kind of state from outside. None found a loss or a wrong answer, but for the last name below.
+
+| What | Against |
+|---|---|
+| Owners of 1 to 1,200 refs, with names, and fetches by id | An upgrade from the real 0.4 with eight kills; restarts; old, empty and damaged disks and tables; an outage; a recovery; a restore; a join; removals; a rename; an undeletion; revocations; full disks |
+| 2,788 answers to stock Git and pushes on nine nodes | 12 faults, with cuts of two nodes. No own ref was missing or stale. 28 pushes in a fault were not shown their caller's last name. |
+| 312 changes of four versions each, two of which raced | 8 faults. No two versions landed, nor one that had been replaced. |
+| Rules on content, by some 30 doors and tricks | A restore, renames, and 65 pushes through gateways that were paused, cut off or in mid-upload |
+| 15 purges | A paused node, a killed one, and a backup |
+| The gate, with three nodes on one core | A herd of 3,000 was served whole. In an overload only first requests were refused. **A bystander's p99 rose from 0.02 s to 1.7 s** in the herd, and `/readyz` took up to 1.3 s. |
+| Partial clones, slow clones and cold gateways | The loss of every cache, two failovers, and the death of each set of members |
+
+The fault checker's nodes share one address unless `--own-hosts` is given, so each set of members has one shard. That hid the standby copy's bug, and the same mistake in the first design of names.
