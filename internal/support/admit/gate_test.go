@@ -220,6 +220,24 @@ func TestHandshakesComeNoFasterThanTheirRequestsCanBeServed(t *testing.T) {
 	})
 }
 
+func TestABurstIsNotShedForMovingFromHandshakesToItsWindow(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		var leader core
+		s.elsewhere = func() { leader.work(2 * requestCost) }
+		herd := new(tally)
+		for i := range 2500 {
+			herd.commands.Go(func() {
+				if s.gate.Handshake(s.ctx, Caller{Credential: "address"}, New) == nil {
+					s.core.work(2 * requestCost)
+					s.command(Caller{"fleet", fmt.Sprint(i)}, herd)
+				}
+			})
+		}
+		s.offer("modest", 100, 10*time.Second).require(t, "a modest credential", 100, time.Second)
+		herd.require(t, "the herd", 2500, 15*time.Second)
+	})
+}
+
 func TestBackgroundWorkYieldsOnlyToBusyCoresAndNotForEver(t *testing.T) {
 	defer func(real *Gate) { Cores = real }(Cores)
 	onSite(t, func(t *testing.T, s *site) {

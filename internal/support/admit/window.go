@@ -47,11 +47,17 @@ func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave 
 
 // adjustWindow learns from a request that is about to leave its place.
 func (g *Gate) adjustWindow(credential string, took time.Duration) {
-	crowded, overloaded := waiters(g.requests) > maxTurns*g.cores, false
-	g.handshakes.with(struct{}{}, func(at *queue) { overloaded = at.waiting.lasts() })
+	crowded, overloaded, inBurst := waiters(g.requests) > maxTurns*g.cores, false, false
+	g.handshakes.with(struct{}{}, func(at *queue) {
+		overloaded = at.waiting.lasts()
+		inBurst = !overloaded && at.waiting.len > longQueue
+	})
 	g.windows.with(credential, func(at *queue) {
 		if g.latest != credential {
 			g.latest, g.sharedAt = credential, time.Now()
+		}
+		if inBurst { // It grows by what drains from the handshakes, and is no overload.
+			at.waiting.grownSpans = 0
 		}
 		w, waiting := &at.window, at.waiting.len
 		isModest := at.running+waiting <= w.modest
