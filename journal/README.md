@@ -173,6 +173,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 ## Overload and attacks
 
 - [admission](admission.md): Admission under overload, and when many clients contend for trunk.
+- [the-gate](the-gate.md): Pacing handshakes and requests by the cores, and telling a burst from an overload.
 - [stretching-timeouts](stretching-timeouts.md): Why a slow cluster is not taken for a dead one.
 - [request-wrapper](request-wrapper.md): One wrapper for every request, and what it could not take over.
 - [connections](connections.md): A newcomer displaces whoever has the most connections.
