@@ -47,8 +47,9 @@ pushes are not shown that name until it is fetched again.
 
 ## What went to the cache
 
-Notes of served commits, refusals and lately created refs. To lose one costs a larger upload or one more refusal. That is a real cost: after a restart of the node that had it,
-a shallow clone's first push may upload its whole tree. To keep clones' notes among the names would end that, for a durable row for each clone. It was not built.
+Notes of served commits, refusals and lately created refs. To lose one costs a larger upload or one more refusal. At first clones' notes were only there too, and after a restart
+a shallow clone's first push uploaded its whole tree: 751 objects for 3 in `TestAgentsInATinyMonorepo`. So a credential's last few clones are also a set of names, which costs a clone one write.
+A shared credential's are only in the cache.
 
 The cache bounds each credential's group within a set. That replaced numbered cells, which a clone had to read before it could choose one.
 

@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/cache"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // A caller's *notes* are in the cache, so to lose them costs only a larger upload or a refusal. They are the refs that it has lately
@@ -31,6 +33,7 @@ import (
 // so that a popular name is no hot spot, and is read only if the name looks shared. All the rest lie on one node.
 const (
 	cloneGroup, branchGroup, fetchGroup = "/clone ", "/branch ", "/fetch "
+	cloneName                           = "cloned "
 	// A name looks shared once it has been served at so many addresses, or a credential has filled its group of clones.
 	sharedAddresses, sharedClones = 4, 8
 	// A member ends in a commit. Its value is the commit's line, a hash of the address to which it went, and any ref but trunk.
@@ -104,12 +107,39 @@ func (v *Lister) noteServed(c Caller, group string, commit object.ID, on line.Na
 	}
 	switch {
 	case group != fetchGroup:
+		keeping := inBackground(func(ctx context.Context) error { return v.keepClone(ctx, c, commit, on) })
 		v.cache.Put(context.Background(), append(entries, atAddress...)...)
+		<-keeping.Done()
 	case c.Who.IsShared() || !c.Who.Allows(c.Repo.ID, auth.Write):
 		v.cache.Post(append(entries, atAddress...)...)
 	default:
 		v.cache.Post(atAddress...)
 		inBackground(func(ctx context.Context) error { v.cache.Put(ctx, entries...); return nil })
+	}
+}
+
+// keepClone notes a clone durably too, since a restart empties the cache and the clone lasts. The latest few are a set of names of
+// their own, so they come with any read of the user's names.
+func (v *Lister) keepClone(ctx context.Context, c Caller, commit object.ID, on line.Name) error {
+	if c.Who.IsShared() {
+		return nil
+	}
+	clones := c.key()
+	clones.Credential += " clones"
+	return v.keepLatest(ctx, clones, []string{fmt.Sprintf("%s%s %x %s", cloneName, commit, on.ID[:], on.Ref)}, sharedClones)
+}
+
+// addClones adds those that keepClone has left among some names.
+func (n *notes) addClones(c Caller, names []refstore.Name) {
+	for _, name := range names {
+		text, isClone := strings.CutPrefix(name.Ref, cloneName)
+		if parts := strings.Split(text, " "); isClone && len(parts) == 3 {
+			commit, err := object.ParseID(parts[0])
+			on, _ := hex.DecodeString(parts[1])
+			if branch := parts[2]; err == nil && len(on) == addressOffset && (branch == "" || !c.Hides(branch)) {
+				n.served, n.hasCloned = append(n.served, servedNote{commit, line.ID(on), branch}), n.hasCloned || branch == ""
+			}
+		}
 	}
 }
 
@@ -192,8 +222,8 @@ func (v *Lister) readNotes(ctx context.Context, c Caller) (n notes) {
 		served = slices.Concat(served, v.cache.Get(ctx, c.addressKey())[0])
 	}
 	for _, e := range slices.Concat(served, byName) {
-		_, hex, _ := strings.Cut(e.Member, " ")
-		commit, err := object.ParseID(hex)
+		_, id, _ := strings.Cut(e.Member, " ")
+		commit, err := object.ParseID(id)
 		note := servedNote{commit, line.ID(e.Value), string(e.Value[refOffset:])}
 		if err == nil && (note.branch == "" || !c.Hides(note.branch)) {
 			n.served = append(n.served, note)

@@ -49,8 +49,14 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 		if p, err = v.readPusher(reads, c); err == nil {
 			got, err = v.show(reads, s, p)
 		}
-	} else if p.notes = v.readNotes(reads, c); c.Branch != "" {
-		got.tips, err = v.branchForPush(reads, s, c)
+	} else {
+		if p.notes = v.readNotes(reads, c); len(p.served) == 0 {
+			found, _ := v.recall(reads, c, 0, firstNames, true) // The samples are left.
+			p.addClones(c, found.Names)
+		}
+		if c.Branch != "" {
+			got.tips, err = v.branchForPush(reads, s, c)
+		}
 	}
 	if err != nil {
 		return PushListing{}, err
@@ -104,6 +110,7 @@ func (v *Lister) readPusher(ctx context.Context, c Caller) (_ *pusher, err error
 	p.owned = slices.Sorted(slices.Values(append(refsOf(p.own.Tips), p.own.Unread...)))
 	p.notes, _ = noting.Wait(ctx) // They end with the context.
 	p.names, _ = naming.Wait(ctx)
+	p.addClones(c, p.names)
 	return p, nil
 }
 

@@ -78,11 +78,11 @@ func TestStrangersCannotPushOutWhatWasServed(t *testing.T) {
 		intrude("writes", auth.Write, "10.0.0.1")
 		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.2"), 100, true)
 
-		// Enough tokens fill the name's set, but not the one at her address, nor her own.
+		// Enough tokens fill the name's set, but not the one at her address, nor her own, nor those that her clones have among the names.
 		for i := range 10 {
 			intrude(fmt.Sprint("gang-", i), auth.Write, "10.6.6.6")
 		}
-		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.2"), 100, false)
+		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.2"), 100, true)
 		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.1"), 100, true)
 		w.wantHave(v, w.holder("alice", "writer", auth.Write, "10.0.0.2"), 102, true)
 	})
@@ -217,4 +217,17 @@ func TestAClonedBranchsCommitIsShownForAsLongAsItOrTrunkReachesIt(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestTheNoteOfACloneOutlastsTheCache(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.grow(999)
+		w.serve(w.gateway(), w.holder("alice", "reader", auth.Read, ""), 100, true)
+		w.Cache.Lose()
+		alice := w.user("alice")
+		for _, alice.Branch = range []string{"", "topic"} {
+			w.wantHave(w.gateway(), alice, 100, true)
+		}
+		w.wantFetch(w.gateway(), w.user("alice"), []string{branches}, "main")
+	})
 }
