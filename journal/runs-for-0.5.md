@@ -49,7 +49,7 @@ A model that wrote none of the server checked each mechanism as it landed, on si
 | The same | after the index had gone | No rule broke. It exits 2, since five minutes did not reach a fault for `minority`. |
 | `TestMatrixOfDeadShards` | before 7b9e5c2c | **Failed** `contained` for 30 branches of 48. Trunk's standby copy was on another shard of the same three nodes. It passed once that was fixed. |
 | `disasters-six`, seed 2 | 3562abec | **Failed** `mended` at its ninth disaster, by [a bug that is open](bugs/doomed-pushes-search-every-unlisted-ref.md). We stopped it before it read everything back. |
-| `three` | ec247f55 | **Failed** `repair` after its 34th fault: an `fsck` was still advancing after 90 s, at 1,594 refs and 408,657 objects. Untraced. Earlier ones had taken 56 to 79 s, and a wiped member's tables up to 28 s of 30. The judge found nothing else in 869,906 operations, with 88,325 final reads. We stopped it before its last `fsck` had ended. |
+| `three` | ec247f55 | **Failed** `repair` after its 34th fault: an `fsck` was still advancing after 90 s, at 1,594 refs and 408,657 objects. Untraced. Earlier ones had taken 56 to 79 s, and a wiped member's tables up to 28 s of 30. The judge found nothing else in 869,906 operations, with 88,325 final reads. Its last `fsck`, with no load, passed. |
 | Seven faults on three nodes, seed 2 | 3b4d80c9 | Passed |
 | 15 games of the simulation, on joins, removals, scenarios and cuts of whole shards | several | Passed. Its short part passed six times in a row. Its singles and pairs were not run. |
 | Three bugs put back, in rows, names and tables | | Each broke `owned` or `named` in its first game. None broke `found`, which has never been seen to fail. |
