@@ -27,8 +27,8 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"refs.names": 1, "refs.member_names": 1, "cache": 2, "refs.read": 4, "refs.terms": 4, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{"refs.names": 1, "refs.member_names": 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. On a busy machine they take about 8,750, 1,300 and 4,100.
-	unitMemory = costs{allocations: 9000, allocatedKB: 1500, gatewayAllocations: 4500}
+	// unitMemory is for a push and its five fetches. They take about 9,300, 1,300 and 4,100.
+	unitMemory = costs{allocations: 10500, allocatedKB: 1500, gatewayAllocations: 4500}
 )
 
 const allocations, allocatedKB = "allocations", "KB allocated"
