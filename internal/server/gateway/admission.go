@@ -28,7 +28,8 @@ import (
 const (
 	permitsPerCore = 16
 	minNodePermits = 128
-	maxNodePermits = 512
+	// With more, slow shards leave the node's queue too short to shed: see journal/bugs/slow-shards-shed-no-advertisement.md.
+	maxNodePermits = 416
 	// While requests stay quick there are up to widePermits.
 	widePermits = 1024
 	// One shard's requests may take shardSixteenths of the permits, and one ref's may take refPermits. Any two shards
