@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 func recoverCommand() *cobra.Command {
@@ -50,6 +52,9 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
 		if *giveUp {
 			return giveUpSlots(cmd, names, *accepted)
+		}
+		if len(*keep) > 0 {
+			awaitStandstill(cmd)
 		}
 		groups, err := stuckGroups(cmd, names)
 		if err != nil {
@@ -155,6 +160,21 @@ func giveUpSlots(cmd *cobra.Command, names []string, accepted bool) ([]api.Recov
 	}
 	done, err := call[api.Recovered](cmd, http.MethodPost, "/groups/"+names[0]+"/give-up-slots", nil)
 	return []api.Recovered{done}, err
+}
+
+// awaitStandstill gives two histories a moment to stop. Their members stop one by one, and try to elect a leader meanwhile, so a
+// group that `status` has just called stuck can seem only down.
+func awaitStandstill(cmd *cobra.Command) {
+	const patience, pause = 15 * time.Second, 250 * time.Millisecond
+	for began := time.Now(); time.Since(began) < patience; {
+		status, err := getStatus(cmd)
+		some := func(health catalog.Health) bool {
+			return slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Health == health })
+		}
+		if err != nil || some(catalog.Stuck) && !some(catalog.Down) || !wait.For(cmd.Context(), pause) {
+			return
+		}
+	}
 }
 
 func stuckGroups(cmd *cobra.Command, names []string) ([]catalog.GroupStatus, error) {
