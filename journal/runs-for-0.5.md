@@ -83,6 +83,7 @@ The fault checker's nodes share one address unless `--own-hosts` is given, so ea
 | 1f4475b1 and c754d371 | `TestTheCostOfAPushAndItsFetchesDoesNotRise` | A unit makes 9,200 to 11,300 allocations, where it made 7,900. **We raised the bound from 9,000 to 10,500,** with no second reader. The rise is real, and untraced. |
 | ab5eb6e1 | Two tests of overload in the gateway | [A bug that is open](bugs/slow-shards-shed-no-advertisement.md). All runs before it had 26 cores, and it had 32. |
 | Its end-to-end tests, at a load of 140 | `TestOneCommandChoosesBetweenAResumeAndARecovery` | `status` advised `recover --keep`, which then found no group stuck, since a member had yet to stop. The command now waits up to 15 s for that. |
+| | `TestPromisesHoldOnThreeNodes` broke `saved` | A mirror clone got no byte for 60 s, three times and at two nodes, while calls to the shard were timing out. No other rule broke. Two suites shared the machine, but that is no proof: the gate's turns for long work are new. Untraced. |
 
 ### What a unit costs
 
