@@ -84,6 +84,7 @@ The fault checker's nodes share one address unless `--own-hosts` is given, so ea
 | ab5eb6e1 | Two tests of overload in the gateway | [A bug that is open](bugs/slow-shards-shed-no-advertisement.md). All runs before it had 26 cores, and it had 32. |
 | Its end-to-end tests, at a load of 140 | `TestOneCommandChoosesBetweenAResumeAndARecovery` | `status` advised `recover --keep`, which then found no group stuck, since a member had yet to stop. The command now waits up to 15 s for that. |
 | | `TestPromisesHoldOnThreeNodes` broke `saved` | A mirror clone got no byte for 60 s, three times and at two nodes, while calls to the shard were timing out. No other rule broke. Two suites shared the machine, but that is no proof: the gate's turns for long work are new. Untraced. |
+| The commit that capped the permits | Four scripts, and a bystander beside `many-refs`, got 503 | The four failed within two seconds, after their shard had been silent for 4 s. The fifth was in another cluster, in a test that ended at about that time. So the machine may have stalled, which is unproven. The counts of calls, which come last, did not run. |
 
 ### What a unit costs
 
