@@ -1,6 +1,4 @@
-# A member stopped for a missing pack during a failover, and its shard waited for the paused node
-
-**Open, and not traced.**
+# A member stopped for a missing pack during a failover, and its shard waited for the paused node (fixed)
 
 **Found by** `make simulate SEED=7 ONLY=three/single/pause`, once in four games of single pauses, by the rule `failover`.
 
@@ -14,9 +12,13 @@
     84.23  n2: the group has no leader; waiting to hear from n1
     85.81  n1 wakes, and the shard serves again
 
-So the shard was down for the whole of one node's pause. Had n1 died, it would presumably have waited for `coppice resume`. The judge found no loss and no wrong answer.
+**Cause,** by reading, since the game does not replay. A leader checks a swap, and proposes it later. If it is paused in between, the watermark can pass the swap's pack.
+The entry is then logged with a pack that is already an orphan, and a worker may delete that before the entry commits. The swap fails when it is applied, so the pack
+is of no use. But the member that had to send the entry again took its absence for a failed disk.
 
-**What is known.** The message is from `keeper.find`, which loads the sideloads of an entry that is to be sent. So n2 had uncommitted entries without their packs, which the rules in `sideload.go` are meant to prevent.
-One of n2's pushes from before its pause was still running. The grace period was 2 s, far less than that pause, so a pack of that push may have been deleted as an orphan. That is a guess.
+**Fix.** A running member has kept every sideload of its log, so one that its store lacks has been deleted. Then no swap can come to name it (I5), and the entry
+travels without it. A store that was emptied or damaged still says so, and still stops its member.
 
-**Test.** None shows it at will. The command above may, and a scenario should pause a leader for longer than the grace period, and then at once pause its successor.
+**Not chosen.** To hold the watermark back while a checked swap waits closes the race within one term, but not across a pause.
+
+**Test.** `TestAnEntryIsSentAgainWithoutASideloadThatHasBeenDeleted` deletes one of two sideloads of an uncommitted entry. Before the fix its group stopped for good.

@@ -149,20 +149,25 @@ func (k *keeper) extract(m *raftpb.Message) {
 	var sideloads []Sideload
 	previous := entryID{m.GetLogTerm(), m.GetIndex()}
 	for _, entry := range m.Entries {
-		if hasSideloads(entry) && entry.GetIndex() > m.GetCommit() { // Its names would not come first, had it brought them.
+		blobs, rest := leading(dataField, entry.Data)
+		lacksSome := hasSideloads(entry) || slices.ContainsFunc(blobs, isEmpty) // Its names would not come first, had it brought any.
+		if lacksSome && entry.GetIndex() > m.GetCommit() {
 			k.addGap(gap{idOf(entry), previous})
 		}
 		previous = idOf(entry)
-		blobs, rest := leading(dataField, entry.Data)
 		if blobs == nil {
 			continue
 		}
 		entry.Data = bytes.Clone(rest) // The log stays in memory.
 		for i, name := range namesIn(entry) {
-			sideloads = append(sideloads, Sideload{name, blobs[i]})
+			if !isEmpty(blobs[i]) {
+				sideloads = append(sideloads, Sideload{name, blobs[i]})
+			}
 		}
 	}
 	if sideloads != nil {
 		k.keep(sideloads)
 	}
 }
+
+func isEmpty(blob []byte) bool { return len(blob) == 0 }

@@ -26,7 +26,8 @@ import (
 //   - A member that starts cuts its log before the first uncommitted entry whose sideloads it never kept. It cannot have
 //     acknowledged that entry. If it may have kept and lost them, see gaps.go.
 //
-// So a sideload may be deleted only after a write that was proposed once its entry had been applied.
+// So a sideload may be deleted only after a write that was proposed once its entry had been applied. But a proposal may be overtaken
+// by the deletion. Its write can then no longer apply (I5), so its entry travels without that sideload.
 
 // A Sideload is a blob, and a name that no other has.
 type Sideload struct {
@@ -130,7 +131,7 @@ func (k *keeper) silence(why error) {
 	k.halt(why)
 }
 
-// find returns the sideloads of an entry that is to be sent.
+// find returns the sideloads of an entry that is to be sent. A running member has kept them all, so one with no data has been deleted.
 func (k *keeper) find(names []string) (found []Sideload, _ error) {
 	for _, name := range names {
 		if data, ok := k.proposed.Load(name); ok {
@@ -138,8 +139,8 @@ func (k *keeper) find(names []string) (found []Sideload, _ error) {
 			continue
 		}
 		data, err := k.store.Load(name)
-		if data == nil {
-			return nil, errors.Join(errors.New("one is missing"), err)
+		if err != nil {
+			return nil, err
 		}
 		found = append(found, Sideload{name, data})
 	}

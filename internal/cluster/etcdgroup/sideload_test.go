@@ -88,6 +88,27 @@ func TestAnEntryThatIsSentAgainBringsItsSideload(t *testing.T) {
 	t.Log("written:", checkSideloaded(t, g, "x"))
 }
 
+func TestAnEntryIsSentAgainWithoutASideloadThatHasBeenDeleted(t *testing.T) {
+	t.Parallel()
+	g := grouptest.Start(t, 3)
+	g.Stop(0) // So a member that stopped could not start again.
+	leader := g.Leader()
+	g.AwaitServing(leader)
+	g.AwaitServing(3 - leader)
+	server, follower := g.Nodes[leader].Member.Server(), types.ID(g.Nodes[3-leader].Member.Server().ID())
+	transport := server.InternalsForTest().Transport
+	transport.CutPeer(follower)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	write := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("x")}}}
+	sideloads := []etcdgroup.Sideload{{Name: "orphan", Data: []byte(blob)}, {Name: "x", Data: []byte(blob)}}
+	_, _ = server.TxnWith(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{write}}, sideloads)
+	grouptest.Await(t, "the leader's copies", func() bool { return g.Copies("x", blob) > 0 })
+	g.Nodes[leader].Sideloads.Delete("orphan")
+	transport.MendPeer(follower)
+	t.Log("written:", checkSideloaded(t, g, "x"))
+}
+
 func TestAMemberThatCannotKeepASideloadDropsItsEntryAndRejoins(t *testing.T) {
 	t.Parallel()
 	g := grouptest.Start(t, 3)
