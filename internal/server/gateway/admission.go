@@ -15,7 +15,6 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -26,20 +25,12 @@ import (
 // passes the queues of its ref and its shard, so that a hot ref or a dead shard can take only a few of those permits
 // (promise 5). A long transfer takes none of them, and has queues of its own.
 const (
-	permitsPerCore = 16
-	minNodePermits = 128
-	// With more, slow shards leave the node's queue too short to shed: see journal/bugs/slow-shards-shed-no-advertisement.md.
-	maxNodePermits = 416
-	// While requests stay quick there are up to widePermits.
-	widePermits = 1024
+	// A node has nodePermits, and up to widePermits while requests stay quick. It is the gate that goes by the cores.
+	nodePermits, widePermits = 256, 1024
 	// One shard's requests may take shardSixteenths of the permits, and one ref's may take refPermits. Any two shards
-	// must overfill the node: only pushes that wait for its permits make an overload reach the advertisements.
+	// must overfill the node, since an advertisement can be shed only while it waits.
 	shardSixteenths = 9
 	refPermits      = 4
-	// guestPermits is how many pushes may work on a ref though they came through another ref's queue.
-	guestPermits = 1
-	// Pushes that span shards have a share of their own, since a dead shard would have them take a live one's.
-	spanningSixteenths = 4
 
 	// An upload comes to have up to uploadBytes. If more began than fit, each would get a part, and wait for the others.
 	uploadBytes     = 6 << 20
@@ -75,11 +66,9 @@ var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 func (c *Call) InTurn(ctx context.Context, work func() error) error {
 	defer c.permits.end()
 	if c.Who.Access != auth.Admin {
-		if err := enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, admit.New); err != nil {
+		if err := c.permits.beginShort(enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, admit.New)); err != nil {
 			return err
 		}
-		c.permits.working.Store(true)
-		c.permits.short.Store(true) // If it turns out to be long, it makes way.
 	}
 	return work()
 }
@@ -125,18 +114,22 @@ func (c *Call) releaseMemory() {
 // anyShard is the queue of listings that need shards other than a named ref's.
 const anyShard cluster.ShardID = 0
 
-// What a request may step aside to wait for.
-const theBucket, theIndexer, theService = "bucket", "indexer", "service"
+// Work that might keep the node's permits from everyone else has a bulkhead: permits of its own, by what it waits for.
+const theBucket, theIndexer, theService, severalShards = "bucket", "indexer", "service", "shards"
+
+// refQueue names a ref's queue. Pushes of several refs have a second one, since they keep its permit while they wait for the next ref's.
+type refQueue struct {
+	key       refstore.Key
+	ofSeveral bool
+}
 
 type admission struct {
-	refs, guests *admit.Queues[refstore.Key]
-	shards       *admit.Queues[cluster.ShardID]
-	aside        *admit.Queues[string]
+	refs   *admit.Queues[refQueue]
+	shards *admit.Queues[cluster.ShardID]
+	aside  *admit.Queues[string]
 
-	spanning, node, uploads, downloads, api *admit.Queues[struct{}]
+	node, uploads, downloads, api *admit.Queues[struct{}]
 
-	// heat counts only the pushes of several refs.
-	heat    admit.Heat[refstore.Key]
 	streams *admit.Queues[streamKey]
 	buffers *semaphore.Weighted
 
@@ -146,13 +139,10 @@ type admission struct {
 }
 
 func newAdmission() *admission {
-	nodePermits := min(max(permitsPerCore*cores.Count, minNodePermits), maxNodePermits)
 	node := admit.NewWideningQueues[struct{}]("node", nodePermits, widePermits, maxWaiting)
 	return &admission{
-		refs:      admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
-		guests:    admit.NewQueues[refstore.Key]("ref_guest", guestPermits, maxRefWaiting),
+		refs:      admit.NewQueues[refQueue]("ref", refPermits, maxRefWaiting),
 		shards:    admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
-		spanning:  admit.NewSubqueues[struct{}]("shards", node, spanningSixteenths),
 		node:      node,
 		uploads:   admit.NewQueues[struct{}]("upload", budget.Memory.Fits(uploadBytes, uploadPermits), maxWaiting).WithSpares(),
 		downloads: admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting).WithSpares(),
@@ -205,7 +195,11 @@ func (p *permits) onEnd(leave func()) {
 
 // enterNode takes one of the node's permits.
 func (p *permits) enterNode(ctx context.Context) error {
-	err := enter(ctx, p, p.gateway.admission.node, struct{}{}, p.call.stage())
+	return p.beginShort(enter(ctx, p, p.gateway.admission.node, struct{}{}, p.call.stage()))
+}
+
+// beginShort marks a request that has got its last permit, so that it makes way if it turns out to be long.
+func (p *permits) beginShort(err error) error {
 	p.working.Store(err == nil)
 	p.short.Store(err == nil)
 	return err
@@ -245,9 +239,7 @@ func (p *permits) whileUp(ctx context.Context, keys ...refstore.Key) (context.Co
 	})
 }
 
-// enterRefs is enterNode for a push. One of several refs, which are in order, passes only the queue of the hottest, since it
-// would otherwise keep one ref's permit while it waited for another's. A client can make any ref look the hottest, so the
-// push is then a guest of each of the others.
+// enterRefs is enterNode for a push. The refs must be in order, so that no two pushes wait for each other.
 func (p *permits) enterRefs(ctx context.Context, refs []string) error {
 	keys := make([]refstore.Key, len(refs))
 	for i, ref := range refs {
@@ -255,36 +247,21 @@ func (p *permits) enterRefs(ctx context.Context, refs []string) error {
 	}
 	ctx, stop := p.whileUp(ctx, keys...)
 	defer stop()
-	hottest := keys[0]
-	if len(keys) > 1 {
-		var leave func()
-		hottest, leave = p.gateway.admission.heat.Join(keys)
-		p.onEnd(leave)
-	}
-	if err := enter(ctx, p, p.gateway.admission.refs, hottest, admit.Begun); err != nil {
-		return err
-	}
 	for _, key := range keys {
-		if key == hottest {
-			continue
-		}
-		if err := enter(ctx, p, p.gateway.admission.guests, key, admit.Begun); err != nil {
+		if err := enter(ctx, p, p.gateway.admission.refs, refQueue{key, len(keys) > 1}, admit.Begun); err != nil {
 			return err
 		}
 	}
 	owners := &p.gateway.Catalog.State().Owners
-	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[hottest.Slot()] }) {
-		return p.enterShard(ctx, hottest.Name)
+	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[keys[0].Slot()] }) {
+		return p.enterShard(ctx, refs[0])
 	}
 	return p.enterSpanning(ctx)
 }
 
-// enterSpanning is enterNode for a push that needs several shards.
+// enterSpanning is enterNode for a push that needs several shards. A dead one would have it take a live one's permits.
 func (p *permits) enterSpanning(ctx context.Context) error {
-	if err := enter(ctx, p, p.gateway.admission.spanning, struct{}{}, admit.Begun); err != nil {
-		return err
-	}
-	return p.enterNode(ctx)
+	return p.beginShort(enter(ctx, p, p.gateway.admission.aside, severalShards, admit.Begun))
 }
 
 func (p *permits) key(ref string) refstore.Key {

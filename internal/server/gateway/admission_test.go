@@ -623,7 +623,7 @@ func TestOverloadSparesThoseWhoLandChanges(t *testing.T) {
 }
 
 func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
-	// The most permits that a node has serve 256 of these pushes a second, and 500 come.
+	// A node's permits serve 128 of these pushes a second, and 500 come.
 	withSlowRefs(t, func(k refstore.Key) time.Duration {
 		if strings.Contains(k.Name, "topic") {
 			return 2 * time.Second

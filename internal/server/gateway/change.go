@@ -228,7 +228,7 @@ func (ch *change) admit(ctx context.Context, p *permits, results []push.Result) 
 	for _, i := range unrefused(results) {
 		refs = append(refs, results[i].Ref)
 	}
-	slices.Sort(refs) // so that neither their order nor a repeat decides which is the hottest
+	slices.Sort(refs)
 	return p.enterRefs(ctx, slices.Compact(refs))
 }
 

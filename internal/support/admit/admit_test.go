@@ -298,3 +298,43 @@ func TestInventedUserNamesCannotFillAQueueAgainstAnotherCredential(t *testing.T)
 		}
 	})
 }
+
+// However light the overload, and however little of its backlog has reached the last queue.
+func TestNewWorkIsShedForABacklogInSubqueues(t *testing.T) {
+	const permits, hold = 256, time.Second
+	for _, perSecond := range []int{permits * 3 / 4, permits * 3 / 2, permits * 4} {
+		synctest.Test(t, func(t *testing.T) {
+			node := NewQueues[struct{}]("test", permits, 8192)
+			shards := NewSubqueues[int]("test", node, 9)
+			var refused, wasted atomic.Int64
+			var all sync.WaitGroup
+			for i := range 10 * perSecond {
+				who := Caller{User: strconv.Itoa(i)}
+				all.Go(func() {
+					leave, err := node.Enter(t.Context(), struct{}{}, who, New)
+					if err != nil {
+						refused.Add(1)
+						return
+					}
+					leave()
+					if leave, err = shards.Enter(t.Context(), i%2, who, Begun); err == nil {
+						defer leave()
+						leave, err = node.Enter(t.Context(), struct{}{}, who, Begun)
+					}
+					if err != nil {
+						wasted.Add(1)
+						return
+					}
+					time.Sleep(hold)
+					leave()
+				})
+				time.Sleep(time.Second / time.Duration(perSecond))
+			}
+			all.Wait()
+			if (refused.Load() > 0) != (perSecond > permits) || wasted.Load() > 0 {
+				t.Errorf("at %d a second, %d were refused at once, and %d later", perSecond, refused.Load(), wasted.Load())
+			}
+			time.Sleep(time.Minute) // The backlog is no longer watched.
+		})
+	}
+}

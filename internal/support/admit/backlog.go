@@ -32,6 +32,8 @@ type trend struct {
 	began          time.Time
 	joined, served int
 	grownSpans     int
+	// upstream is how many waited in its subqueues at the last review.
+	upstream int
 	// shedAt is when the queue began to stand, or has last refused someone for that.
 	shedAt time.Time
 }
@@ -56,13 +58,15 @@ func (b *backlog) next() *waiter {
 }
 
 // review follows the trend, and refuses whom it must.
-func (b *backlog) review(refuse func(*waiter)) {
+func (b *backlog) review(upstream int, refuse func(*waiter)) {
+	b.joined += upstream - b.upstream
+	b.upstream = upstream
 	if now := time.Now(); now.Sub(b.began) >= trendSpan {
-		next := trend{began: now, shedAt: b.shedAt}
+		next := trend{began: now, upstream: upstream, shedAt: b.shedAt}
 		if b.grows() {
 			next.grownSpans = b.grownSpans + 1
 		}
-		if next.grownSpans >= standingSpans && b.len >= minStanding {
+		if next.grownSpans >= standingSpans && b.len+upstream >= minStanding {
 			next.shedAt = now
 		}
 		b.trend = next

@@ -1,7 +1,7 @@
 // Package admit is admission control: it decides whose work goes next, and whose is refused.
 //
 // Its main type is Queues, a semaphore for each key with fair queueing in front of it. Gate lets work in as fast as the cores
-// finish it. Pacer is a rate limiter, Heat finds the key that is most in demand, and Retries detects clients that retry in a loop.
+// finish it. Pacer is a rate limiter, and Retries detects clients that retry in a loop.
 //
 // Every queue is bounded in length and in time (I7). Callers are served round-robin, so one who asks for much waits
 // only behind their own requests.
@@ -65,14 +65,19 @@ type Queues[K comparable] struct {
 	spares          int
 	maxWaiting      int
 	metrics         queueMetrics
-	// meanHold is the mean time for which a permit is held. Subqueues read that of the queue they lead into.
-	meanHold   *atomic.Int64
+	// load is shared by a queue and its subqueues.
+	load       *load
 	isSubqueue bool
 	// window is what each queue's is at first.
 	window window
 
 	mu     sync.Mutex
 	queues map[K]*queue
+}
+
+type load struct {
+	// meanHold is the mean time for which a permit is held, and inSubqueues counts those who wait in one.
+	meanHold, inSubqueues atomic.Int64
 }
 
 // queue is the semaphore of one key.
@@ -107,14 +112,15 @@ func NewQueues[K comparable](name string, permits, maxWaiting int) *Queues[K] {
 func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting int) *Queues[K] {
 	return &Queues[K]{
 		permits: permits, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name),
-		meanHold: new(atomic.Int64), queues: map[K]*queue{},
+		load: new(load), queues: map[K]*queue{},
 	}
 }
 
 // NewSubqueues returns queues that lead into whole, and are each so many sixteenths as wide as it is at the time.
+// Those who wait in them are part of its backlog, so it sheds New work even if the pile is all in front of it.
 func NewSubqueues[K comparable](name string, whole *Queues[struct{}], sixteenths int) *Queues[K] {
 	sub := NewWideningQueues[K](name, whole.permits*sixteenths/16, whole.widest*sixteenths/16, whole.maxWaiting)
-	sub.meanHold, sub.isSubqueue = whole.meanHold, true
+	sub.load, sub.isSubqueue = whole.load, true
 	return sub
 }
 
@@ -151,7 +157,7 @@ func (l *Queues[K]) hasRoom(at *queue) bool {
 // mayWiden reports whether more callers would only overlap their waits. The measure of that lags behind a burst,
 // so a queue does not widen while one user holds as many permits as it has when narrow.
 func (l *Queues[K]) mayWiden(at *queue) bool {
-	return l.meanHold.Load() < int64(quickHold) && at.reserve.users.heldByHog() < l.permits
+	return l.load.meanHold.Load() < int64(quickHold) && at.reserve.users.heldByHog() < l.permits
 }
 
 // count notes that a caller has taken or returned a permit.
@@ -193,6 +199,10 @@ func (l *Queues[K]) admit(at *queue, w *waiter, from pool) {
 func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter) error {
 	l.metrics.waiting.Inc()
 	defer l.metrics.waiting.Dec()
+	if l.isSubqueue {
+		l.load.inSubqueues.Add(1)
+		defer l.load.inSubqueues.Add(-1)
+	}
 	patience := maxWait
 	if stage == Download {
 		patience = maxDownloadWait
@@ -249,18 +259,26 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, from pool, 
 		return nil, 0, ErrOverloaded
 	}
 	if stage == New && !at.watched {
-		at.watched, at.waiting.trend = true, trend{began: time.Now()}
+		at.watched, at.waiting.trend = true, trend{began: time.Now(), upstream: l.upstream()}
 		time.AfterFunc(reviewInterval, func() { l.watch(key, at) })
 	}
 	return at.waiting.join(who, stage), 0, nil
 }
 
-// watch reviews a backlog until it has no New work, and does not stand.
+// upstream counts those who wait in subqueues, on their way to this queue.
+func (l *Queues[K]) upstream() int {
+	if l.isSubqueue {
+		return 0
+	}
+	return int(l.load.inSubqueues.Load())
+}
+
+// watch reviews a backlog until no one waits, and it does not stand.
 func (l *Queues[K]) watch(key K, at *queue) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at.waiting.review(func(w *waiter) { l.dismiss(at, w, ErrOverloaded) })
-	at.watched = at.waiting.stands() || at.waiting.oldestNew() != nil
+	at.waiting.review(l.upstream(), func(w *waiter) { l.dismiss(at, w, ErrOverloaded) })
+	at.watched = at.waiting.stands() || at.waiting.len+l.upstream() > 0
 	if at.watched {
 		time.AfterFunc(reviewInterval, func() { l.watch(key, at) })
 	} else {
@@ -287,7 +305,7 @@ func (l *Queues[K]) leave(key K, who Caller, from pool, stage Stage, took time.D
 	l.count(at, who, from, -1)
 	isQuickStart := stage == New && took < quickHold // A flood of those must not hide that pushes are slow.
 	if !l.isSubqueue && !isQuickStart {
-		l.meanHold.Add((int64(min(took, longestHold)) - l.meanHold.Load()) / holdSamples)
+		l.load.meanHold.Add((int64(min(took, longestHold)) - l.load.meanHold.Load()) / holdSamples)
 	}
 	l.admitWaiters(at)
 	l.admitNewcomers(at)
