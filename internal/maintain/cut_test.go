@@ -127,7 +127,7 @@ func (w *world) leak(id object.ID) string {
 		longer := append(bytes.Clone(o.Data), '!')
 		if delta := packfile.Diff(o.Data, longer); delta != nil {
 			var thin bytes.Buffer
-			out := packfile.NewWriter(&thin, 1)
+			out := packfile.NewWriter(object.SHA1, &thin, 1)
 			out.Write(packfile.AppendDelta(nil, id, delta))
 			out.Close()
 			if w.Try("refs/tags/leak", w.client.Add(object.TypeBlob, longer), thin.Bytes()) == nil {

@@ -56,7 +56,7 @@ func endlessUpdates(s *site, scale int) func(context.Context, int) {
 func endlessPacks(s *site, scale int) func(context.Context, int) {
 	packOf := func(count int) []byte {
 		var pack bytes.Buffer
-		w := packfile.NewWriter(&pack, uint32(count))
+		w := packfile.NewWriter(object.SHA1, &pack, uint32(count))
 		w.Write(bytes.Repeat(packfile.AppendWhole(nil, object.TypeBlob, nil), count))
 		w.Close()
 		return pack.Bytes()
@@ -231,9 +231,9 @@ func largeDeltas(s *site, scale int) func(context.Context, int) {
 }
 
 func deltasOn(base []byte, count int) []byte {
-	id, _ := object.Hash(object.TypeBlob, base)
+	id, _ := object.SHA1.Hash(object.TypeBlob, base)
 	var pack bytes.Buffer
-	w := packfile.NewWriter(&pack, uint32(1+count))
+	w := packfile.NewWriter(object.SHA1, &pack, uint32(1+count))
 	w.Write(packfile.AppendWhole(nil, object.TypeBlob, base))
 	for i := range count {
 		w.Write(packfile.AppendDelta(nil, id, packfile.Diff(base, fmt.Append(base, i))))

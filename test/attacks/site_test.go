@@ -144,7 +144,7 @@ func (s *site) mustRefuse(why, ref string, to object.ID, pack []byte) {
 func (s *site) folder(mode object.Mode, id object.ID, names ...string) object.ID {
 	var data []byte
 	for _, name := range names {
-		data = object.AppendEntry(data, object.TreeEntry{Mode: mode, Name: []byte(name), ID: id})
+		data = object.SHA1.AppendEntry(data, object.TreeEntry{Mode: mode, Name: []byte(name), ID: id})
 	}
 	return s.Add(object.TypeTree, data, id)
 }

@@ -129,7 +129,7 @@ func makeHistory(t *testing.T, git *gittest.Repo) {
 
 	for i, tree, texts := 0, git.Run("rev-parse", "v1^{tree}"), map[string][]byte{}; ; i++ {
 		text := fmt.Appendf(nil, "tree %s\nauthor a <a> 1 +0000\ncommitter a <a> 1 +0000\n\n%d\n", tree, i)
-		short := must(object.Hash(object.TypeCommit, text)).String()[:4]
+		short := must(object.SHA1.Hash(object.TypeCommit, text)).String()[:4]
 		if twin := texts[short]; twin != nil {
 			for n, text := range [][]byte{text, twin} {
 				git.Run("tag", fmt.Sprint("twin", n), strings.TrimSpace(string(git.Pipe(text, "hash-object", "-w", "-tcommit", "--stdin"))))

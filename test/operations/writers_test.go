@@ -146,16 +146,16 @@ func (w *writer) step() error {
 
 // commitOn returns a new commit of the empty tree, and a pack that holds both.
 func commitOn(parent object.ID) (object.ID, []byte) {
-	tree, _ := object.Hash(object.TypeTree, nil)
+	tree, _ := object.SHA1.Hash(object.TypeTree, nil)
 	commit := fmt.Appendf(nil, "tree %v\n", tree)
 	if parent != (object.ID{}) {
 		commit = fmt.Appendf(commit, "parent %v\n", parent)
 	}
 	commit = fmt.Appendf(commit, "author A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n\n%d\n", rand.Uint64())
-	id, _ := object.Hash(object.TypeCommit, commit)
+	id, _ := object.SHA1.Hash(object.TypeCommit, commit)
 
 	var pack bytes.Buffer
-	entries := packfile.NewWriter(&pack, 2)
+	entries := packfile.NewWriter(object.SHA1, &pack, 2)
 	entries.Write(packfile.AppendWhole(packfile.AppendWhole(nil, object.TypeCommit, commit), object.TypeTree, nil))
 	entries.Close()
 	return id, pack.Bytes()

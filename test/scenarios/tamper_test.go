@@ -97,7 +97,7 @@ func seal(count int, entries []byte) []byte {
 
 // without returns a sound pack that lacks one object, on which no delta may depend.
 func without(pack []byte, id object.ID) []byte {
-	received, err := packfile.Receive(bytes.NewReader(pack), packfile.DefaultLimits, "")
+	received, err := packfile.Receive(object.SHA1, bytes.NewReader(pack), packfile.DefaultLimits, "")
 	if err == nil {
 		defer received.Close()
 		err = received.Resolve(context.Background(), nil)
@@ -118,7 +118,7 @@ func without(pack []byte, id object.ID) []byte {
 func deltaBomb() []byte {
 	const baseBytes, copies, copyAll = 1 << 16, 1 << 20, 0x80
 	base := make([]byte, baseBytes)
-	id, _ := object.Hash(object.TypeBlob, base)
+	id, _ := object.SHA1.Hash(object.TypeBlob, base)
 	delta := binary.AppendUvarint(binary.AppendUvarint(nil, baseBytes), baseBytes*copies)
 	delta = append(delta, bytes.Repeat([]byte{copyAll}, copies)...)
 	return seal(2, packfile.AppendDelta(packfile.AppendWhole(nil, object.TypeBlob, base), id, delta))

@@ -103,7 +103,7 @@ func (m *mirror) cone(commit object.ID, folder string) (top, below []object.ID) 
 	for name := range strings.SplitSeq(folder+"/", "/") {
 		data := m.find(tree).Data
 		tree = object.ID{}
-		_ = object.Added(data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+		_ = object.SHA1.Added(data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 			if t := e.Mode.Type(); t == object.TypeBlob {
 				*blobs = append(*blobs, e.ID)
 			} else if t == object.TypeTree && string(e.Name) == name {

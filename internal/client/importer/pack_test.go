@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 )
 
@@ -37,7 +38,7 @@ func TestAClonesPackIsTakenForAMendHoweverWellItIsPacked(t *testing.T) {
 		limits := packfile.DefaultLimits
 		limits.Stored = true
 		err := source.Pack(t.Context(), []string{git.Run("rev-parse", "HEAD")}, nil, nil, func(pack io.Reader) error {
-			received, err := packfile.Receive(pack, limits, t.TempDir())
+			received, err := packfile.Receive(object.SHA1, pack, limits, t.TempDir())
 			if err == nil {
 				received.Close()
 			}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
 type integer interface {
@@ -64,7 +66,7 @@ func OptionalBytes(c *Codec, n Number, v *[]byte) {
 	}
 }
 
-// Fixed is bytes that fill an array, such as an object's id. Any other length is malformed.
+// Fixed is bytes that fill an array, such as a line's id. Any other length is malformed.
 func Fixed(c *Codec, n Number, v []byte) {
 	if !c.decoding {
 		c.out = append(AppendHeader(c.out, n, len(v)), v...)
@@ -76,6 +78,24 @@ func Fixed(c *Codec, n Number, v []byte) {
 		}
 		c.advance()
 	}
+}
+
+// ID is the id of an object, in the width of its own format.
+func ID(c *Codec, n Number, id *object.ID) {
+	if !c.decoding {
+		Fixed(c, n, id.Format().Bytes(id))
+	}
+	if c.at(n, protowire.BytesType) {
+		if id.UnmarshalBinary(c.in.bytes) != nil {
+			c.fail()
+		}
+		c.advance()
+	}
+}
+
+// IDs is a repeated ID.
+func IDs(c *Codec, n Number, ids *[]object.ID) {
+	List(c, n, ids, func(id *object.ID, c *Codec) { ID(c, 1, id) })
 }
 
 // Embed is a message within a message.

@@ -181,12 +181,12 @@ func (a *Attributes) open(ctx context.Context, parent *folderRules, folder strin
 		if err := a.objects.Work(ctx, len(parent.tree)); err != nil {
 			return nil, err
 		}
-		id = lookUp(parent.tree, baseName(strings.TrimSuffix(folder, "/")), object.TypeTree).id
+		id = lookUp(a.root.Format(), parent.tree, baseName(strings.TrimSuffix(folder, "/")), object.TypeTree).id
 	}
 	f := &folderRules{path: folder, memory: scratch{Objects: a.objects}}
-	trees, err := readTrees(ctx, &f.memory, folder, [3]object.ID{id})
-	f.tree = trees[0]
-	if file := lookUp(f.tree, ".gitattributes", object.TypeBlob); file.regular() {
+	v, err := readTrees(ctx, &f.memory, folder, [3]object.ID{id})
+	f.tree = v.trees[0]
+	if file := lookUp(a.root.Format(), f.tree, ".gitattributes", object.TypeBlob); file.regular() {
 		var text []byte
 		text, err = f.memory.Read(ctx, file.id)
 		if err == nil {
@@ -202,9 +202,9 @@ func (a *Attributes) open(ctx context.Context, parent *folderRules, folder strin
 	return f, err
 }
 
-func lookUp(tree []byte, name string, t object.Type) entry {
+func lookUp(f object.Format, tree []byte, name string, t object.Type) entry {
 	for {
-		e, rest, err := object.NextEntry(tree)
+		e, rest, err := f.NextEntry(tree)
 		tree = rest
 		if err != nil {
 			return entry{}

@@ -78,7 +78,7 @@ func TreesFavouringOurs(ctx context.Context, objects Objects, base, ours, theirs
 func (m *treeMerge) run(ctx context.Context, checkedOut object.ID) (object.ID, []Conflict, error) {
 	memory := &scratch{Objects: m.objects}
 	defer memory.end(ctx)
-	m.objects = memory
+	m.objects, m.format = memory, object.FormatOf(m.roots[:]...)
 	m.attributes = NewAttributes(m.objects, checkedOut)
 	tree, err := m.folder(ctx, "", m.roots)
 	if err == nil && len(m.removals) > 0 {
@@ -101,6 +101,7 @@ func (m *treeMerge) run(ctx context.Context, checkedOut object.ID) (object.ID, [
 }
 
 type treeMerge struct {
+	format     object.Format
 	objects    Objects
 	roots      [3]object.ID
 	attributes *Attributes
@@ -157,13 +158,13 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 		id, _ := trivial(ids)
 		return id, nil
 	}
-	trees, err := readTrees(ctx, m.objects, path, ids)
+	v, err := readTrees(ctx, m.objects, path, ids)
 	if err != nil {
 		return object.ID{}, err
 	}
 	memory := scratch{Objects: m.objects}
 	defer memory.end(ctx)
-	mergedBytes := len(trees[sideOurs]) + max(0, len(trees[sideTheirs])-len(trees[sideBase]))
+	mergedBytes := len(v.trees[sideOurs]) + max(0, len(v.trees[sideTheirs])-len(v.trees[sideBase]))
 	if err := memory.Keep(ctx, mergedBytes); err != nil {
 		return object.ID{}, err
 	}
@@ -171,7 +172,7 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 	// A file and a folder of one name are merged apart, and conflict only if both remain.
 	files := map[string]bool{}
 	gainedFile := false
-	err = align(trees, &merged, func(name string, sides [3]entry) (err error) {
+	err = align(v, &merged, func(name string, sides [3]entry) (err error) {
 		if err := notePath(ctx, m.objects, path, name); err != nil {
 			return err
 		}
@@ -188,7 +189,7 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 			gainedFile = gainedFile || !sides[sideBase].exists()
 		}
 		if e.exists() {
-			merged = object.AppendEntry(merged, object.TreeEntry{Mode: e.mode, Name: []byte(name), ID: e.id})
+			merged = m.format.AppendEntry(merged, object.TreeEntry{Mode: e.mode, Name: []byte(name), ID: e.id})
 		}
 		return err
 	})
@@ -200,7 +201,7 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 		return object.ID{}, err
 	}
 	memory.end(ctx) // Write counts it anew.
-	return m.objects.Write(ctx, object.TypeTree, merged, Version{ids[sideOurs], trees[sideOurs]})
+	return m.objects.Write(ctx, object.TypeTree, merged, Version{ids[sideOurs], v.trees[sideOurs]})
 }
 
 // file merges a file's mode and content. After a conflict it returns one of the sides.

@@ -44,7 +44,7 @@ func (m *memory) Write(_ context.Context, t object.Type, data []byte, _ Version)
 }
 
 func (m *memory) add(t object.Type, data []byte) object.ID {
-	id, _ := object.Hash(t, data)
+	id, _ := object.SHA1.Hash(t, data)
 	m.objects[id] = data
 	return id
 }
@@ -57,7 +57,7 @@ func (m *memory) file(name, content string) object.TreeEntry {
 func (m *memory) folder(name string, entries ...object.TreeEntry) object.TreeEntry {
 	var tree []byte
 	for _, e := range entries {
-		tree = object.AppendEntry(tree, e)
+		tree = object.SHA1.AppendEntry(tree, e)
 	}
 	return object.TreeEntry{Mode: object.ModeTree, Name: []byte(name), ID: m.add(object.TypeTree, tree)}
 }

@@ -21,7 +21,12 @@ const (
 	maxTwins = 100
 )
 
-var emptyBlob, _ = object.Hash(object.TypeBlob, nil)
+var (
+	emptySHA1, _   = object.SHA1.Hash(object.TypeBlob, nil)
+	emptySHA256, _ = object.SHA256.Hash(object.TypeBlob, nil)
+)
+
+func isEmptyBlob(id object.ID) bool { return id == emptySHA1 || id == emptySHA256 }
 
 // A candidate is a file that one side deleted (a source) or added (a target).
 type candidate struct {
@@ -87,7 +92,7 @@ func (p *pairing) pairIdentical() renames {
 
 	found, paired := renames{}, map[*candidate]bool{}
 	for key, g := range groups {
-		if key.id == emptyBlob || len(g.sources) == 0 {
+		if isEmptyBlob(key.id) || len(g.sources) == 0 {
 			continue
 		}
 		if pairs, ok := pairTwins(g.sources, g.targets); ok {
@@ -106,7 +111,7 @@ func (p *pairing) pairIdentical() renames {
 			}
 		}
 	}
-	done := func(c *candidate) bool { return paired[c] || c.id == emptyBlob }
+	done := func(c *candidate) bool { return paired[c] || isEmptyBlob(c.id) }
 	p.sources, p.targets = slices.DeleteFunc(p.sources, done), slices.DeleteFunc(p.targets, done)
 	return found
 }

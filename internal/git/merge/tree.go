@@ -25,8 +25,15 @@ func (e entry) regular() bool { return e.mode == object.ModeFile || e.mode == ob
 
 func idsOf(sides [3]entry) [3]object.ID { return [3]object.ID{sides[0].id, sides[1].id, sides[2].id} }
 
+// folderVersions is three trees of one folder, or what is left of them.
+type folderVersions struct {
+	format object.Format
+	trees  [3][]byte
+}
+
 // readTrees reads the versions of the folder at a path. The zero id is an empty tree.
-func readTrees(ctx context.Context, objects Objects, path string, ids [3]object.ID) (trees [3][]byte, err error) {
+func readTrees(ctx context.Context, objects Objects, path string, ids [3]object.ID) (_ folderVersions, err error) {
+	var trees [3][]byte
 	// Each level is charged for its whole path, so no budget reaches a depth that would overflow the stack.
 	err = objects.Work(ctx, len(path))
 	for side, id := range ids {
@@ -36,20 +43,21 @@ func readTrees(ctx context.Context, objects Objects, path string, ids [3]object.
 			trees[side], err = objects.Read(ctx, id)
 		}
 	}
-	return trees, err
+	return folderVersions{object.FormatOf(ids[:]...), trees}, err
 }
 
 // align walks three trees in step, and calls differ, in Git's order, for each name at which they are not
 // byte for byte alike. The name of a folder ends in a slash. The other entries are appended to shared,
 // unless that is nil. They are nearly all of a wide folder, and cost no allocation.
-func align(trees [3][]byte, shared *[]byte, differ func(name string, sides [3]entry) error) error {
+func align(v folderVersions, shared *[]byte, differ func(name string, sides [3]entry) error) error {
+	f, trees := v.format, v.trees
 	for {
-		taken := takeAlike(commonPrefix(trees), shared)
+		taken := takeAlike(f, commonPrefix(trees), shared)
 		trees = [3][]byte{trees[0][taken:], trees[1][taken:], trees[2][taken:]}
 		if len(trees[0])+len(trees[1])+len(trees[2]) == 0 {
 			return nil
 		}
-		name, sides, err := takeFirst(&trees)
+		name, sides, err := takeFirst(f, &trees)
 		if err == nil {
 			err = differ(name, sides)
 		}
@@ -74,26 +82,26 @@ func commonPrefix(trees [3][]byte) []byte {
 
 // takeAlike appends the whole entries with which some bytes begin to shared, unless that is nil, and returns
 // their length. Their modes are made canonical.
-func takeAlike(alike []byte, shared *[]byte) (taken int) {
+func takeAlike(f object.Format, alike []byte, shared *[]byte) (taken int) {
 	for {
-		usual := usualEntries(alike[taken:])
+		usual := usualEntries(f, alike[taken:])
 		if shared != nil {
 			*shared = append(*shared, alike[taken:taken+usual]...)
 		}
 		taken += usual
-		e, rest, err := object.NextEntry(alike[taken:])
+		e, rest, err := f.NextEntry(alike[taken:])
 		if err != nil {
 			return taken
 		}
 		if shared != nil {
-			*shared = object.AppendEntry(*shared, object.TreeEntry{Mode: e.Mode.Canonical(), Name: e.Name, ID: e.ID})
+			*shared = f.AppendEntry(*shared, object.TreeEntry{Mode: e.Mode.Canonical(), Name: e.Name, ID: e.ID})
 		}
 		taken = len(alike) - len(rest)
 	}
 }
 
 // usualEntries returns the length of the plain files and folders with which a tree begins. It parses none.
-func usualEntries(tree []byte) (length int) {
+func usualEntries(f object.Format, tree []byte) (length int) {
 	const file, folder = "100644 ", "40000 "
 	for {
 		rest := tree[length:]
@@ -109,7 +117,7 @@ func usualEntries(tree []byte) (length int) {
 			return length
 		}
 		nameBytes := bytes.IndexByte(rest[nameAt:], 0)
-		size := nameAt + nameBytes + 1 + object.SHA1Bytes
+		size := nameAt + nameBytes + 1 + f.Size()
 		if nameBytes <= 0 || size > len(rest) {
 			return length
 		}
@@ -118,7 +126,7 @@ func usualEntries(tree []byte) (length int) {
 }
 
 // takeFirst takes the first name of any of the trees from each that has it.
-func takeFirst(trees *[3][]byte) (first string, sides [3]entry, err error) {
+func takeFirst(f object.Format, trees *[3][]byte) (first string, sides [3]entry, err error) {
 	var names [3]string
 	var rests [3][]byte
 	for side, tree := range trees {
@@ -126,7 +134,7 @@ func takeFirst(trees *[3][]byte) (first string, sides [3]entry, err error) {
 			continue
 		}
 		var e object.TreeEntry
-		if e, rests[side], err = object.NextEntry(tree); err != nil {
+		if e, rests[side], err = f.NextEntry(tree); err != nil {
 			return "", sides, err
 		}
 		names[side], sides[side] = string(e.Name), entry{e.Mode.Canonical(), e.ID}

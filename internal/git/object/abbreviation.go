@@ -1,6 +1,9 @@
 package object
 
-import "strings"
+import (
+	"encoding/hex"
+	"strings"
+)
 
 // minDigits is the shortest abbreviation that Git takes.
 const minDigits = 4
@@ -12,14 +15,15 @@ type Abbreviation struct {
 }
 
 // ParseAbbreviation reports whether a text is part of an id, and not all of it.
-func ParseAbbreviation(text string) (Abbreviation, bool) {
-	rest := 2*SHA1Bytes - len(text)
+func (f Format) ParseAbbreviation(text string) (Abbreviation, bool) {
+	rest := 2*f.Size() - len(text)
 	if len(text) < minDigits || rest <= 0 {
 		return Abbreviation{}, false
 	}
-	first, err := ParseID(text + strings.Repeat("0", rest))
-	last, _ := ParseID(text + strings.Repeat("f", rest)) // It fails as the first does.
-	return Abbreviation{len(text), first, last}, err == nil
+	a := Abbreviation{Digits: len(text)}
+	_, err := hex.Decode(a.First[:], []byte(text+strings.Repeat("0", rest)))
+	_, _ = hex.Decode(a.Last[:], []byte(text+strings.Repeat("f", rest))) // It fails as the first does.
+	return a, err == nil
 }
 
 // Matches reports whether an id begins with the digits.

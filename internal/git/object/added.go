@@ -9,15 +9,15 @@ import (
 // Olds are the parents' entries of that name and type, and are valid only during the call.
 //
 // If a tree is unsorted or repeats a name, Added may visit too much, but never too little.
-func Added(tree []byte, parents [][]byte, visit func(e TreeEntry, olds []TreeEntry) error) error {
+func (f Format) Added(tree []byte, parents [][]byte, visit func(e TreeEntry, olds []TreeEntry) error) error {
 	c := comparisons.Get().(*comparison)
 	defer c.release()
-	c.parents = append(c.parents, parents...)
+	c.format, c.parents = f, append(c.parents, parents...)
 	for {
 		if tree = c.skipShared(tree); len(tree) == 0 {
 			return nil
 		}
-		e, rest, err := NextEntry(tree)
+		e, rest, err := f.NextEntry(tree)
 		if err != nil {
 			return err
 		}
@@ -33,6 +33,7 @@ func Added(tree []byte, parents [][]byte, visit func(e TreeEntry, olds []TreeEnt
 
 // A comparison walks the parent trees in step with the new one.
 type comparison struct {
+	format  Format
 	parents [][]byte // what is left of each
 	olds    []TreeEntry
 }
@@ -52,7 +53,7 @@ func (c *comparison) skipShared(tree []byte) []byte {
 	for i, parent := range c.parents {
 		shared := tree[:commonPrefix(tree, parent)]
 		skipped := 0
-		for size := entrySize(shared); size > 0; size = entrySize(shared[skipped:]) {
+		for size := c.format.entrySize(shared); size > 0; size = c.format.entrySize(shared[skipped:]) {
 			skipped += size
 		}
 		tree, c.parents[i] = tree[skipped:], parent[skipped:]
@@ -65,7 +66,7 @@ func (c *comparison) seek(e TreeEntry) (held bool) {
 	c.olds = c.olds[:0]
 	for i := range c.parents {
 		for order := -1; order < 0 && len(c.parents[i]) > 0; {
-			old, rest, err := NextEntry(c.parents[i])
+			old, rest, err := c.format.NextEntry(c.parents[i])
 			if err != nil {
 				c.parents[i] = nil // a malformed parent explains nothing more
 				break

@@ -65,13 +65,13 @@ func checkFields(t Type, data []byte) error {
 
 // CheckTree reports why a tree must not be served, if there is a reason. The caller must also pass
 // the blob of each entry that IsGitmodules or IsGitattributes to CheckSpecialFile.
-func CheckTree(data []byte) error {
+func (f Format) CheckTree(data []byte) error {
 	var previous TreeEntry
 	// The file "a" and the subtree "a" need not be neighbours: "a.c" sorts between them. So keep
 	// the earlier names that the current one starts with.
 	prefixes := make([][]byte, 0, 8)
 	for len(data) > 0 {
-		e, rest, err := NextEntry(data)
+		e, rest, err := f.NextEntry(data)
 		if err != nil {
 			return err
 		}
@@ -171,12 +171,12 @@ func setsNoEncoding(line []byte) bool {
 }
 
 // Check reports why an object of any type must not be served, if there is a reason.
-func Check(t Type, data []byte) error {
+func (f Format) Check(t Type, data []byte) error {
 	switch t {
 	case TypeCommit:
 		return CheckCommit(data)
 	case TypeTree:
-		return CheckTree(data)
+		return f.CheckTree(data)
 	case TypeTag:
 		return CheckTag(data)
 	default:

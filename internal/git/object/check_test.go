@@ -59,7 +59,7 @@ type checkCase struct {
 }
 
 func (c checkCase) id() ID {
-	id, _ := Hash(c.typ, c.data)
+	id, _ := SHA1.Hash(c.typ, c.data)
 	return id
 }
 
@@ -100,7 +100,7 @@ func checkCases() (cases []checkCase) {
 
 func check(c checkCase) error {
 	return map[Type]func([]byte) error{
-		TypeCommit: CheckCommit, TypeTag: CheckTag, TypeTree: CheckTree, TypeBlob: CheckGitmodules,
+		TypeCommit: CheckCommit, TypeTag: CheckTag, TypeTree: SHA1.CheckTree, TypeBlob: CheckGitmodules,
 	}[c.typ](c.data)
 }
 

@@ -36,8 +36,8 @@ func TestCollidingContentIsGivenNoName(t *testing.T) {
 		var h Hasher
 		for _, data := range [][]byte{a, b} {
 			for _, pieceBytes := range []int{1, 100, len(data)} {
-				h.Reset(TypeBlob, int64(len(data)))
-				h.digest.Reset()
+				h.Reset(SHA1, TypeBlob, int64(len(data)))
+				h.digests[SHA1].Reset()
 				for piece := range slices.Chunk(data, pieceBytes) {
 					h.Write(piece)
 				}
@@ -47,7 +47,7 @@ func TestCollidingContentIsGivenNoName(t *testing.T) {
 			}
 		}
 		// As a blob the same file is harmless, and hashers are reused.
-		h.Reset(TypeBlob, int64(len(a)))
+		h.Reset(SHA1, TypeBlob, int64(len(a)))
 		h.Write(a)
 		if _, err := h.Sum(); err != nil {
 			t.Errorf("%s is refused as a blob, which stock Git accepts: %v", pair[0], err)

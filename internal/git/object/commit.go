@@ -28,10 +28,11 @@ func ParseCommit(data []byte) (Commit, error) {
 		return Commit{}, errors.New("the commit does not start by naming its tree")
 	}
 	c.Tree = tree
+	digits := len(value)
 	for bytes.HasPrefix(rest, []byte("parent ")) {
 		value, rest, _ = cutField(rest, "parent ")
 		parent, err := ParseID(value)
-		if err != nil || len(rest) == 0 { // Git reads no commit that ends with a parent.
+		if err != nil || len(value) != digits || len(rest) == 0 { // Git reads no commit that ends with a parent.
 			return Commit{}, errors.New("the commit has a malformed parent")
 		}
 		c.Parents = append(c.Parents, parent)
@@ -45,6 +46,14 @@ func ParseCommit(data []byte) (Commit, error) {
 	c.Time = signatureTime(c.Committer)
 	c.Message = message(rest)
 	return c, nil
+}
+
+// SignatureField returns the key of the field in which a commit of this format has its signature.
+func (f Format) SignatureField() string {
+	if f == SHA1 {
+		return "gpgsig "
+	}
+	return "gpgsig-sha256 "
 }
 
 // Field returns the first line of a field in the header of a commit, such as "encoding ", or nil.

@@ -9,18 +9,24 @@ import (
 )
 
 // ID is the name of an object. A SHA-1 ends in twelve zeros, and the zero ID names nothing.
-// What is stored or sent has only the bytes of a Format, so do not slice an ID or convert to one.
+// No SHA-256 that ends so is parsed or made, and therefore every other ID tells its Format.
+// What is stored or sent has only the bytes of that, so do not slice an ID or convert to one.
 type ID [MaxIDBytes]byte
 
-// ParseID reads a SHA-1 from its forty hexadecimal digits.
+// ParseID reads an id of either format from its hexadecimal digits.
 func ParseID[S string | []byte](s S) (ID, error) {
 	var id ID
-	if len(s) == 2*SHA1Bytes {
-		if _, err := hex.Decode(id[:], []byte(s)); err == nil {
+	if len(s) == 2*SHA1Bytes || len(s) == 2*MaxIDBytes {
+		if n, err := hex.Decode(id[:], []byte(s)); err == nil && id.hasWidth(n) {
 			return id, nil
 		}
 	}
-	return ID{}, fmt.Errorf("%.64q is not an object id of 40 hexadecimal digits", s)
+	return ID{}, fmt.Errorf("%.70q is not an object id of 40 hexadecimal digits, or 64 with SHA-256", s)
+}
+
+// hasWidth reports whether id can have been read from so many bytes.
+func (id ID) hasWidth(bytes int) bool {
+	return id.Format().Size() == bytes || bytes == MaxIDBytes && id.IsZero()
 }
 
 // Format returns the narrowest format that holds id. For the zero ID that is SHA1.
@@ -48,15 +54,18 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// MarshalBinary gives the bytes of the ID's own format, as backups hold it.
+// Key returns the bytes of the ID's own format, as a key or a part of one.
+func (id ID) Key() string { return string(id.Format().Bytes(&id)) }
+
+// MarshalBinary gives the same bytes, as backups hold them.
 func (id ID) MarshalBinary() ([]byte, error) { return id.Format().Bytes(&id), nil }
 
-// UnmarshalBinary is the inverse of MarshalBinary, for a SHA-1.
+// UnmarshalBinary is the inverse of MarshalBinary.
 func (id *ID) UnmarshalBinary(b []byte) error {
-	if len(b) != SHA1Bytes {
-		return fmt.Errorf("an object id has %d bytes, and not %d", SHA1Bytes, len(b))
+	*id = ID{}
+	if copy(id[:], b); !id.hasWidth(len(b)) {
+		return fmt.Errorf("these %d bytes are not an object id", len(b))
 	}
-	*id = SHA1.ID(b)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ func TestObjectsReadAsGitWroteThem(t *testing.T) {
 	read := func(t Type, name string) []byte { return git.Pipe(nil, "cat-file", t.String(), name) }
 
 	for typ, name := range map[Type]string{TypeCommit: tip, TypeTree: "@^{tree}", TypeBlob: "@:b", TypeTag: "v1"} {
-		if id, err := Hash(typ, read(typ, name)); err != nil || id.String() != git.Run("rev-parse", name) {
+		if id, err := SHA1.Hash(typ, read(typ, name)); err != nil || id.String() != git.Run("rev-parse", name) {
 			t.Errorf("the %v is named %v, %v", typ, id, err)
 		}
 	}
@@ -59,7 +60,7 @@ func TestUnreadableDatesAreZero(t *testing.T) {
 
 func treeOf(entries ...TreeEntry) (tree []byte) {
 	for _, e := range entries {
-		tree = AppendEntry(tree, e)
+		tree = SHA1.AppendEntry(tree, e)
 	}
 	return tree
 }
@@ -67,7 +68,7 @@ func treeOf(entries ...TreeEntry) (tree []byte) {
 // entriesOf stops at the first malformed entry.
 func entriesOf(tree []byte) (entries []TreeEntry) {
 	for {
-		e, rest, err := NextEntry(tree)
+		e, rest, err := SHA1.NextEntry(tree)
 		if err != nil {
 			return entries
 		}
@@ -111,7 +112,7 @@ func TestAddedAgreesWithANaiveSearch(t *testing.T) {
 				}))
 			}
 		}
-		err := Added(treeOf(entries...), parents, func(e TreeEntry, olds []TreeEntry) error {
+		err := SHA1.Added(treeOf(entries...), parents, func(e TreeEntry, olds []TreeEntry) error {
 			_, err := fmt.Fprintln(&got, e, olds)
 			return err
 		})
@@ -132,7 +133,7 @@ func TestCheckTreeFindsEveryDuplicateAndDisorder(t *testing.T) {
 			names[string(e.Name)] = true
 		}
 		sound := len(names) == len(entries) && slices.IsSortedFunc(entries, CompareEntries)
-		if err := CheckTree(treeOf(entries...)); sound != (err == nil) {
+		if err := SHA1.CheckTree(treeOf(entries...)); sound != (err == nil) {
 			t.Fatalf("sound = %v, but CheckTree = %v", sound, err)
 		}
 	})
@@ -144,12 +145,12 @@ func FuzzAddedMissesNothing(f *testing.F) {
 	f.Add(treeOf(a, b), treeOf(b, a), treeOf(a, a))
 	f.Fuzz(func(t *testing.T, tree, first, second []byte) {
 		explained := slices.Concat(entriesOf(first), entriesOf(second))
-		err := Added(tree, [][]byte{first, second}, func(e TreeEntry, _ []TreeEntry) error {
+		err := SHA1.Added(tree, [][]byte{first, second}, func(e TreeEntry, _ []TreeEntry) error {
 			explained = append(explained, e)
 			return nil
 		})
-		if err != nil || CheckTree(first) != nil && len(treeOf(entriesOf(first)...)) != len(first) ||
-			CheckTree(second) != nil && len(treeOf(entriesOf(second)...)) != len(second) {
+		if err != nil || SHA1.CheckTree(first) != nil && len(treeOf(entriesOf(first)...)) != len(first) ||
+			SHA1.CheckTree(second) != nil && len(treeOf(entriesOf(second)...)) != len(second) {
 			return // parents were parsed when they were pushed
 		}
 		for _, e := range entriesOf(tree) {
@@ -168,7 +169,7 @@ func FuzzChecks(f *testing.F) {
 		f.Add([]byte(c.text))
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _, _, _ = CheckCommit(data), CheckTag(data), CheckTree(data), CheckGitmodules(data)
+		_, _, _, _ = CheckCommit(data), CheckTag(data), SHA1.CheckTree(data), CheckGitmodules(data)
 		TreeEntry{Name: data}.IsGitmodules()
 	})
 }
@@ -179,7 +180,7 @@ func wideTree(changed int) (tree []byte) {
 		if i == changed {
 			e.ID = ID{2}
 		}
-		tree = AppendEntry(tree, e)
+		tree = SHA1.AppendEntry(tree, e)
 	}
 	return tree
 }
@@ -188,7 +189,7 @@ func BenchmarkAdded(b *testing.B) {
 	tree, parents := wideTree(500), [][]byte{wideTree(-1)}
 	b.ReportAllocs()
 	for b.Loop() {
-		_ = Added(tree, parents, func(TreeEntry, []TreeEntry) error { return nil })
+		_ = SHA1.Added(tree, parents, func(TreeEntry, []TreeEntry) error { return nil })
 	}
 }
 
@@ -196,7 +197,7 @@ func BenchmarkCheckTree(b *testing.B) {
 	tree := wideTree(-1)
 	b.ReportAllocs()
 	for b.Loop() {
-		_ = CheckTree(tree)
+		_ = SHA1.CheckTree(tree)
 	}
 }
 
@@ -204,7 +205,7 @@ func BenchmarkHash(b *testing.B) {
 	tree := wideTree(-1)
 	b.SetBytes(int64(len(tree)))
 	for b.Loop() {
-		_, _ = Hash(TypeTree, tree)
+		_, _ = SHA1.Hash(TypeTree, tree)
 	}
 }
 
@@ -222,7 +223,12 @@ func TestAnIDTakesTheWidthOfItsFormat(t *testing.T) {
 			t.Errorf("the zero id of format %d is written as %x", format, got)
 		}
 	}
-	if id, err := ParseID(strings.Repeat("ab", 32)); err == nil {
-		t.Errorf("64 digits were read as %s, which nothing can store", id)
+	if id, err := ParseID(strings.Repeat("ab", 32)); err != nil || id.Format() != SHA256 {
+		t.Errorf("64 digits were read as %v: %v", id, err)
+	}
+	// Were it read, it would pass for a SHA-1.
+	padded := append(bytes.Repeat([]byte{0xab}, SHA1Bytes), make([]byte, MaxIDBytes-SHA1Bytes)...)
+	if id, err := ParseID(hex.EncodeToString(padded)); err == nil || id.UnmarshalBinary(padded) == nil {
+		t.Errorf("a SHA-256 that ends in twelve zeros was read as %v", id)
 	}
 }

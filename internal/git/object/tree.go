@@ -63,8 +63,8 @@ type TreeEntry struct {
 var errMalformedTree = errors.New("the tree has a malformed entry")
 
 // NextEntry reads the first entry of tree. The tree has ended when rest is empty.
-func NextEntry(tree []byte) (e TreeEntry, rest []byte, err error) {
-	size := entrySize(tree)
+func (f Format) NextEntry(tree []byte) (e TreeEntry, rest []byte, err error) {
+	size := f.entrySize(tree)
 	if size == 0 {
 		return TreeEntry{}, nil, errMalformedTree
 	}
@@ -72,30 +72,30 @@ func NextEntry(tree []byte) (e TreeEntry, rest []byte, err error) {
 	for ; tree[digits]-'0' < 8; digits++ { // stops at the name's NUL, if not before
 		e.Mode = e.Mode<<3 | Mode(tree[digits]-'0')
 	}
-	nameEnd := size - SHA1Bytes - 1
+	nameEnd := size - f.Size() - 1
 	hasMode := digits != 0 && tree[digits] == ' '
 	if !hasMode || digits+1 == nameEnd {
 		return TreeEntry{}, nil, errMalformedTree
 	}
 	e.Name = tree[digits+1 : nameEnd : nameEnd]
-	e.ID = SHA1.ID(tree[nameEnd+1 : size])
+	e.ID = f.ID(tree[nameEnd+1 : size])
 	return e, tree[size:], nil
 }
 
 // entrySize finds the end of tree's first entry without parsing it. It is zero if there is none.
-func entrySize(tree []byte) int {
+func (f Format) entrySize(tree []byte) int {
 	nul := bytes.IndexByte(tree, 0)
-	if nul < 0 || nul+1+SHA1Bytes > len(tree) {
+	if nul < 0 || nul+1+f.Size() > len(tree) {
 		return 0
 	}
-	return nul + 1 + SHA1Bytes
+	return nul + 1 + f.Size()
 }
 
 // AppendEntry appends e to a tree. The caller keeps the entries in the order of CompareEntries.
-func AppendEntry(tree []byte, e TreeEntry) []byte {
+func (f Format) AppendEntry(tree []byte, e TreeEntry) []byte {
 	tree = append(strconv.AppendUint(tree, uint64(e.Mode), 8), ' ')
 	tree = append(append(tree, e.Name...), 0)
-	return SHA1.Append(tree, e.ID)
+	return f.Append(tree, e.ID)
 }
 
 // CompareEntries orders entries as Git does: by name, with a slash after the name of a subtree.

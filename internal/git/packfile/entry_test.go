@@ -21,7 +21,7 @@ func TestHeadersSurviveTheRoundTrip(t *testing.T) {
 		}).Draw(t, "header")
 		h.Size = rapid.Int64Range(0, 1<<50).Draw(t, "size")
 		b := AppendHeader(nil, h)
-		if got, n, err := ParseHeader(append(b, 0xff)); err != nil || got != h || n != len(b) || n > MaxHeaderBytes {
+		if got, n, err := ParseHeader(object.SHA1, append(b, 0xff)); err != nil || got != h || n != len(b) || n > MaxHeaderBytes {
 			t.Fatalf("read %+v from %d bytes of %d: %v", got, n, len(b), err)
 		}
 	})

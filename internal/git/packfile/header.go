@@ -10,7 +10,7 @@ import (
 )
 
 // MaxHeaderBytes bounds the length of an entry's header.
-const MaxHeaderBytes = maxVarintBytes + object.SHA1Bytes
+const MaxHeaderBytes = maxVarintBytes + object.MaxIDBytes
 
 const (
 	maxVarintBytes = 8 // enough for any real size or offset, and too few to overflow
@@ -45,7 +45,7 @@ type Header struct {
 }
 
 // ParseHeader reads the header at the start of b, and returns its length.
-func ParseHeader(b []byte) (h Header, n int, err error) {
+func ParseHeader(f object.Format, b []byte) (h Header, n int, err error) {
 	if n, err = varintBytes(b); err != nil {
 		return Header{}, 0, err
 	}
@@ -58,10 +58,10 @@ func ParseHeader(b []byte) (h Header, n int, err error) {
 		h.Type = kind
 		return h, n, nil
 	case kindRefDelta:
-		if copy(object.SHA1.Bytes(&h.Base), b[n:]) < object.SHA1Bytes {
+		if copy(f.Bytes(&h.Base), b[n:]) < f.Size() {
 			return Header{}, 0, errTruncated
 		}
-		return h, n + object.SHA1Bytes, nil
+		return h, n + f.Size(), nil
 	case kindOffsetDelta:
 		distance, more, err := parseDistance(b[n:])
 		if err != nil {
@@ -117,7 +117,7 @@ func AppendHeader(dst []byte, h Header) []byte {
 	dst = append(dst, c)
 	switch kind {
 	case kindRefDelta:
-		return object.SHA1.Append(dst, h.Base)
+		return h.Base.Format().Append(dst, h.Base)
 	case kindOffsetDelta:
 		return appendDistance(dst, h.Distance, 0)
 	default:

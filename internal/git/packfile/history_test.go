@@ -112,13 +112,13 @@ func (s *store) base(_ context.Context, id object.ID) (object.Type, []byte, erro
 }
 
 func blobID(data []byte) object.ID {
-	id, _ := object.Hash(object.TypeBlob, data)
+	id, _ := object.SHA1.Hash(object.TypeBlob, data)
 	return id
 }
 
 func packOf(entries ...[]byte) []byte {
 	var pack bytes.Buffer
-	w := NewWriter(&pack, uint32(len(entries)))
+	w := NewWriter(object.SHA1, &pack, uint32(len(entries)))
 	_, _ = w.Write(bytes.Join(entries, nil))
 	_ = w.Close()
 	return pack.Bytes()
@@ -131,7 +131,7 @@ func deltaEntry(base, target []byte) []byte {
 }
 
 func receive(t testing.TB, pack []byte, limits Limits, base BaseFunc) (*Received, error) {
-	p, err := Receive(bytes.NewReader(pack), limits, "")
+	p, err := Receive(object.SHA1, bytes.NewReader(pack), limits, "")
 	if err != nil {
 		return nil, err
 	}

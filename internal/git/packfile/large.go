@@ -109,7 +109,7 @@ func (p *Received) fillLarge(ctx context.Context, from CopyFunc, size int64) (er
 	defer entry.Close()
 	in := bufferedReader(entry)
 	defer releaseReader(in)
-	if _, err = (&scanner{in: in}).readHeader(); err == nil {
+	if _, err = (&scanner{Received: p, in: in}).readHeader(); err == nil {
 		guard := space.Guard{Dir: p.spool.dir}
 		err = inflateFrom(in, size, nil, func(chunk []byte) error {
 			_, err := file.Write(chunk)

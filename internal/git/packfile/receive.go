@@ -14,13 +14,13 @@ import (
 // Receive reads one pack from r, checks its form and its checksum, and names its whole objects. It may
 // consume bytes that follow the pack, but never waits for any. A large pack is kept in a nameless file
 // in scratchDir. The caller must Resolve the result before it uses it, and Close it.
-func Receive(r io.Reader, limits Limits, scratchDir string) (*Received, error) {
+func Receive(f object.Format, r io.Reader, limits Limits, scratchDir string) (*Received, error) {
 	limits.ObjectBytes = min(limits.ObjectBytes, math.MaxInt32) // as a record can hold
 	if limits.Stored {
 		limits.PackBytes, limits.Objects = math.MaxInt64, math.MaxInt32
 		limits.InflatedBytes, limits.InflatedRatio = math.MaxInt64/2, 0
 	}
-	p := &Received{limits: limits, spool: newSpool(r, limits, scratchDir), index: index{exempt: limits.Stored}}
+	p := &Received{format: f, limits: limits, spool: newSpool(r, f.NewChecksum(), limits, scratchDir), index: index{exempt: limits.Stored}}
 	p.cache.init()
 	s := scanner{Received: p, in: bufferedReader(&p.spool)}
 	err := s.scan()
@@ -61,7 +61,7 @@ func (s *scanner) scan() error {
 			return err
 		}
 	}
-	trailer, err := s.in.Peek(object.SHA1Bytes)
+	trailer, err := s.in.Peek(s.format.Size())
 	if err != nil {
 		return errTruncated
 	}
@@ -125,7 +125,7 @@ func (s *scanner) readHeader() (Header, error) {
 		if err != nil {
 			return Header{}, errTruncated
 		}
-		if h, n, err := ParseHeader(b); !errors.Is(err, errTruncated) {
+		if h, n, err := ParseHeader(s.format, b); !errors.Is(err, errTruncated) {
 			_, _ = s.in.Discard(n)
 			return h, err
 		}
@@ -137,7 +137,7 @@ func (s *scanner) readWhole(n number, h Header) error {
 		return invalid("the push has a %v of %d MiB, and the limit is %d MiB",
 			h.Type, h.Size>>20, s.limits.ObjectBytes>>20)
 	}
-	s.hasher.Reset(h.Type, h.Size)
+	s.hasher.Reset(s.format, h.Type, h.Size)
 	err := s.readStream(n, h, func(chunk []byte) error {
 		_, err := s.hasher.Write(chunk)
 		return err

@@ -100,7 +100,7 @@ func TestTangledPacksResolve(t *testing.T) {
 
 func TestABaseIsAskedForAgainOnceMoreIsKnown(t *testing.T) {
 	v := versions(4, 100)
-	p, err := Receive(bytes.NewReader(packOf(deltaEntry(v[0], v[1]), deltaEntry(v[2], v[3]))), DefaultLimits, "")
+	p, err := Receive(object.SHA1, bytes.NewReader(packOf(deltaEntry(v[0], v[1]), deltaEntry(v[2], v[3]))), DefaultLimits, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -119,7 +119,7 @@ func TestABaseIsAskedForAgainOnceMoreIsKnown(t *testing.T) {
 func TestAFurtherSourceIsAskedOnlyForWhatThePackCannotSupply(t *testing.T) {
 	v := versions(5, 100)
 	pack := packOf(deltaEntry(v[1], v[2]), deltaEntry(v[0], v[1]), deltaEntry(v[3], v[4]))
-	p, err := Receive(bytes.NewReader(pack), DefaultLimits, "")
+	p, err := Receive(object.SHA1, bytes.NewReader(pack), DefaultLimits, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -254,11 +254,11 @@ func TestEveryTruncationAndEveryFlippedBitIsRefused(t *testing.T) {
 func TestTheServersFailuresAreNotBlamedOnThePack(t *testing.T) {
 	broken, v := errors.New("broken"), versions(2, 2*memoryBytes)
 	large := packOf(whole(v[0]))
-	_, err := Receive(io.MultiReader(bytes.NewReader(large[:99]), iotest.ErrReader(broken)), DefaultLimits, "")
+	_, err := Receive(object.SHA1, io.MultiReader(bytes.NewReader(large[:99]), iotest.ErrReader(broken)), DefaultLimits, "")
 	if !errors.Is(err, broken) {
 		t.Errorf("with a broken connection: %v", err)
 	}
-	if _, err = Receive(bytes.NewReader(large), DefaultLimits, os.DevNull); !errors.Is(err, syscall.ENOTDIR) {
+	if _, err = Receive(object.SHA1, bytes.NewReader(large), DefaultLimits, os.DevNull); !errors.Is(err, syscall.ENOTDIR) {
 		t.Errorf("with no scratch space: %v", err)
 	}
 	_, err = receive(t, packOf(deltaEntry(v[0], v[1])), DefaultLimits,
@@ -278,7 +278,7 @@ func TestNothingIsAwaitedAfterTheTrailer(t *testing.T) {
 	for _, pack := range [][]byte{packOf(), packOf(shortest), packOf(whole(noise(2*memoryBytes)), shortest)} {
 		dir := t.TempDir()
 		trickle := iotest.OneByteReader(bytes.NewReader(pack))
-		p, err := Receive(io.MultiReader(trickle, readerFunc(func([]byte) (int, error) {
+		p, err := Receive(object.SHA1, io.MultiReader(trickle, readerFunc(func([]byte) (int, error) {
 			t.Error("read past the trailer")
 			return 0, io.EOF
 		})), DefaultLimits, dir)
@@ -309,7 +309,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		for e := range p.All() {
 			data, err := p.Content(t.Context(), e)
-			if id, _ := object.Hash(e.Type, data); id != e.ID && e.Size <= limits.ObjectBytes {
+			if id, _ := object.SHA1.Hash(e.Type, data); id != e.ID && e.Size <= limits.ObjectBytes {
 				t.Fatalf("%+v has the content of %v: %v", e, id, err)
 			}
 		}
@@ -326,7 +326,7 @@ func BenchmarkReceive(b *testing.B) {
 	pack, objects := packObjects(git, "@\n^@~2\n", "--thin", "--delta-base-offset"), storeOf(git)
 	b.ReportAllocs()
 	for b.Loop() {
-		p, err := Receive(bytes.NewReader(pack), DefaultLimits, "")
+		p, err := Receive(object.SHA1, bytes.NewReader(pack), DefaultLimits, "")
 		if err != nil || p.Resolve(b.Context(), objects.base) != nil {
 			b.Fatal("refused")
 		}
@@ -343,7 +343,7 @@ func BenchmarkReceiveFile(b *testing.B) {
 	}
 	defer pack.Close()
 	for b.Loop() {
-		p, err := Receive(io.NewSectionReader(pack, 0, DefaultLimits.PackBytes), DefaultLimits, b.TempDir())
+		p, err := Receive(object.SHA1, io.NewSectionReader(pack, 0, DefaultLimits.PackBytes), DefaultLimits, b.TempDir())
 		if err == nil {
 			err = errors.Join(p.Resolve(b.Context(), nil), p.Close())
 		}

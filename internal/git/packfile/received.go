@@ -13,6 +13,7 @@ import (
 // Received is a pack that was pushed. Once Resolve has returned, and until Close, it is safe for
 // concurrent use.
 type Received struct {
+	format  object.Format
 	limits  Limits
 	spool   spool
 	end     int64 // of the last entry
@@ -77,7 +78,7 @@ func (p *Received) name(t object.Type, data []byte) (object.ID, []byte, error) {
 			return o.ID, o.Data, nil
 		}
 	}
-	id, err := object.Hash(t, data)
+	id, err := p.format.Hash(t, data)
 	return id, data, err
 }
 
@@ -85,7 +86,7 @@ func (p *Received) name(t object.Type, data []byte) (object.ID, []byte, error) {
 func (p *Received) Len() int { return p.index.objects }
 
 // Size returns the length of the pack as it was sent.
-func (p *Received) Size() int64 { return p.end + object.SHA1Bytes }
+func (p *Received) Size() int64 { return p.end + int64(p.format.Size()) }
 
 // ResolveBytes returns about how much memory Resolve and ResolveAhead need.
 func (p *Received) ResolveBytes() int64 {

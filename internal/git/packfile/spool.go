@@ -2,7 +2,6 @@ package packfile
 
 import (
 	"bufio"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"hash"
@@ -42,10 +41,10 @@ var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBytes) }}
 )
 
-func newSpool(src io.Reader, limits Limits, dir string) spool {
+func newSpool(src io.Reader, checksum hash.Hash, limits Limits, dir string) spool {
 	return spool{
 		src: src, maxBytes: limits.PackBytes, dir: dir, overflow: limits.Overflow, noLocalRoom: limits.NoLocalRoom,
-		checksum: sha1.New(), tail: tails.Get().(*[]byte),
+		checksum: checksum, tail: tails.Get().(*[]byte),
 	}
 }
 

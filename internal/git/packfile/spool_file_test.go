@@ -28,7 +28,7 @@ func TestAHugePackOverflowsAndIsReadFromBothPlaces(t *testing.T) {
 	localBytes = 1
 	var sent bytes.Buffer
 	blobs, random := make([][]byte, 5), rand.NewChaCha8([32]byte{})
-	w := NewWriter(&sent, uint32(len(blobs)))
+	w := NewWriter(object.SHA1, &sent, uint32(len(blobs)))
 	for i := range blobs {
 		blobs[i] = make([]byte, 600<<10)
 		random.Read(blobs[i])
@@ -38,7 +38,7 @@ func TestAHugePackOverflowsAndIsReadFromBothPlaces(t *testing.T) {
 
 	limits, overflow := DefaultLimits, &memoryOverflow{}
 	limits.Overflow = func() Overflow { return overflow }
-	p, err := Receive(bytes.NewReader(sent.Bytes()), limits, t.TempDir())
+	p, err := Receive(object.SHA1, bytes.NewReader(sent.Bytes()), limits, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

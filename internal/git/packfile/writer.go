@@ -1,7 +1,6 @@
 package packfile
 
 import (
-	"crypto/sha1"
 	"encoding/binary"
 	"hash"
 	"io"
@@ -34,8 +33,7 @@ func AppendDelta(dst []byte, base object.ID, delta []byte) []byte {
 	return Deflate(AppendHeader(dst, Header{Base: base, Size: int64(len(delta))}), delta)
 }
 
-// Writer frames entries as a pack. It does not buffer. The checksum only guards against accidents, so
-// it is plain SHA-1.
+// Writer frames entries as a pack. It does not buffer.
 type Writer struct {
 	w        io.Writer
 	checksum hash.Hash
@@ -43,8 +41,8 @@ type Writer struct {
 }
 
 // NewWriter starts a pack of count entries. If that fails, every later call says so.
-func NewWriter(w io.Writer, count uint32) *Writer {
-	pw := &Writer{w: w, checksum: sha1.New()}
+func NewWriter(f object.Format, w io.Writer, count uint32) *Writer {
+	pw := &Writer{w: w, checksum: f.NewChecksum()}
 	opening := binary.BigEndian.AppendUint32([]byte(signature), version)
 	_, _ = pw.Write(binary.BigEndian.AppendUint32(opening, count))
 	return pw

@@ -20,6 +20,16 @@ type Update struct {
 	Ref string
 }
 
+// FormatOf returns the format of the ids in some updates of one repository.
+func FormatOf(updates []Update) object.Format {
+	for _, u := range updates {
+		if !u.Old.IsZero() || !u.New.IsZero() {
+			return object.FormatOf(u.Old, u.New)
+		}
+	}
+	return object.SHA1
+}
+
 // PushRequest is all of a push but its pack.
 type PushRequest struct {
 	// Updates is empty if the client has nothing to push, or is only probing before a large POST.

@@ -90,7 +90,7 @@ func (c *comparison) visitAdded(ctx context.Context, tree object.ID, previous []
 		}
 		versions = append(versions, o.Data)
 	}
-	return object.Added(versions[0], versions[1:], func(e object.TreeEntry, olds []object.TreeEntry) error {
+	return tree.Format().Added(versions[0], versions[1:], func(e object.TreeEntry, olds []object.TreeEntry) error {
 		if e.Mode.Type() == object.TypeCommit {
 			return nil // a submodule
 		}

@@ -52,7 +52,7 @@ func tamper(
 		all, _ := p.Stretch(ctx, 0, 1)
 		r, _ := p.Root(ctx, 1)
 		root(&r)
-		out := pack.NewWriter(w, 0, t.TempDir())
+		out := pack.NewWriter(object.SHA1, w, 0, t.TempDir())
 		out.StartRoot(r)
 		for e := range p.Entries(ctx, all) {
 			stored, _ := p.Bytes(ctx, e.Offset, e.End)
@@ -121,7 +121,7 @@ func TestACopyOfAnEntryIsNotRebuilt(t *testing.T) {
 	c := sample(t)
 	first, second := New(c.Store, nil, c).begin(c.Repo), New(c.Store, nil, c).begin(c.Repo)
 	second.proofs = first.proofs
-	blob, _ := object.Hash(object.TypeBlob, []byte("new"))
+	blob, _ := object.SHA1.Hash(object.TypeBlob, []byte("new"))
 	for _, k := range []*check{first, second} {
 		if err := k.verifyRef(t.Context(), c.Record(topic)); err != nil {
 			t.Fatal(err)
@@ -145,7 +145,7 @@ func TestAWrongFlagInTheIndexFails(t *testing.T) {
 		if e.Type != object.TypeBlob {
 			return stored
 		}
-		base, _ := object.Hash(object.TypeBlob, []byte(text))
+		base, _ := object.SHA1.Hash(object.TypeBlob, []byte(text))
 		e.Depth, e.OnPrevious = 1, true
 		return packfile.AppendDelta(nil, base, packfile.Diff([]byte(text), []byte(text+"more")))
 	}

@@ -102,11 +102,11 @@ func (w walker) prove(ctx context.Context, e objectdb.Entry) (proof, error) {
 	if err != nil {
 		return proof{}, err
 	}
-	if id, err := object.Hash(e.Type, data); err != nil || id != e.ID || int64(len(data)) != e.Size {
+	if id, err := e.ID.Format().Hash(e.Type, data); err != nil || id != e.ID || int64(len(data)) != e.Size {
 		return proof{}, fmt.Errorf("its content has %d bytes and hashes to %s", len(data), id)
 	}
 	w.reader.Cache(e.ID, objectdb.Object{Type: e.Type, Data: data, Depth: e.Depth})
-	links, err := linksOf(e.Type, data, base.Data)
+	links, err := linksOf(e.ID.Format(), e.Type, data, base.Data)
 	return proof{baseID, links}, err
 }
 
@@ -128,7 +128,7 @@ func (w walker) findBase(ctx context.Context, e objectdb.Entry, id object.ID) (f
 }
 
 // linksOf returns what an object links to. What a tree shares with its base is verified with the base.
-func linksOf(t object.Type, data, base []byte) (links []link, _ error) {
+func linksOf(f object.Format, t object.Type, data, base []byte) (links []link, _ error) {
 	switch t {
 	case object.TypeCommit:
 		commit, err := object.ParseCommit(data)
@@ -137,7 +137,7 @@ func linksOf(t object.Type, data, base []byte) (links []link, _ error) {
 		tag, err := object.ParseTag(data)
 		return []link{{tag.Target, tag.Type}}, err
 	case object.TypeTree:
-		err := object.Added(data, [][]byte{base}, func(entry object.TreeEntry, _ []object.TreeEntry) error {
+		err := f.Added(data, [][]byte{base}, func(entry object.TreeEntry, _ []object.TreeEntry) error {
 			if entry.Mode.Type() != object.TypeCommit { // a submodule
 				links = append(links, link{entry.ID, entry.Mode.Type()})
 			}
@@ -184,7 +184,7 @@ func hashStream(ctx context.Context, e objectdb.Entry) error {
 	if err != nil {
 		return err
 	}
-	header, n, err := packfile.ParseHeader(start)
+	header, n, err := packfile.ParseHeader(e.ID.Format(), start)
 	if err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func hashStream(ctx context.Context, e objectdb.Entry) error {
 	})
 
 	var hasher object.Hasher
-	hasher.Reset(header.Type, header.Size)
+	hasher.Reset(e.ID.Format(), header.Type, header.Size)
 	content, err := zlib.NewReader(stream)
 	if err == nil {
 		_, err = io.Copy(&hasher, content)

@@ -68,7 +68,7 @@ func (w *world) expectSent(gateway *pushtest.Cluster, want string, args protocol
 		w.t.Fatalf("a fetch of %s with %+v: %v", want, args, err)
 	}
 	answer.Next(bytes.Index(answer.Bytes(), []byte("packfile\n")) + len("packfile\n"))
-	sent, err := packfile.Receive(protocol.NewSidebandReader(protocol.NewReader(&answer), io.Discard), packfile.DefaultLimits, "")
+	sent, err := packfile.Receive(object.SHA1, protocol.NewSidebandReader(protocol.NewReader(&answer), io.Discard), packfile.DefaultLimits, "")
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -38,8 +38,8 @@ func (l *Line) IsLong() bool {
 }
 
 // Encode writes the snapshot in its stored form, less what the key of its record says.
-func (s Snapshot) Encode(w *wire.Writer) {
-	w.Fixed(object.SHA1.Bytes(&s.Tip))
+func (s Snapshot) Encode(f object.Format, w *wire.Writer) {
+	w.Fixed(f.Bytes(&s.Tip))
 	w.Uint(uint64(s.Last))
 	w.Len(len(s.Layers))
 	for _, at := range s.Layers {
@@ -48,8 +48,8 @@ func (s Snapshot) Encode(w *wire.Writer) {
 }
 
 // DecodeSnapshot is the inverse of Snapshot.Encode.
-func DecodeSnapshot(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot) (s Snapshot) {
-	r.Fixed(object.SHA1.Bytes(&s.Tip))
+func DecodeSnapshot(f object.Format, r *wire.Reader, repo cluster.RepoID, slot cluster.Slot) (s Snapshot) {
+	r.Fixed(f.Bytes(&s.Tip))
 	s.Last = Position(r.Uint())
 	for range r.Len() {
 		s.Layers = append(s.Layers, DecodeLocation(r, repo, slot))

@@ -102,6 +102,7 @@ func (e Entry) rebuild(ctx context.Context) (o Object, deltas int, err error) {
 // chain is the way to an object: a base, and the deltas to apply to it in turn. Nothing is inflated until it is applied,
 // so a chain of any length needs memory for only a few versions.
 type chain struct {
+	format object.Format
 	reader *Reader
 	// The base is one of three: an object that is cached, an entry of Encoded or of a snapshot, or a whole entry of a pack.
 	cached, shortcut []byte
@@ -177,21 +178,21 @@ func (c *chain) startInCache(id object.ID, maxBytes int64) bool {
 		return false
 	}
 	entry, _ := c.reader.Encoded.Get(encoded.Key{Repo: c.reader.Repo.ID, ID: id}, nil, maxBytes)
-	return c.startAt(entry)
+	return c.startAt(id, entry)
 }
 
 func (c *chain) startInSnapshot(ctx context.Context, s *openSnapshot, id object.ID, maxBytes int64) bool {
 	_, entry := s.entry(ctx, id, maxBytes)
-	return c.startAt(entry)
+	return c.startAt(id, entry)
 }
 
 // startAt makes a whole entry the chain's base, unless it is nil.
-func (c *chain) startAt(entry []byte) bool {
+func (c *chain) startAt(id object.ID, entry []byte) bool {
 	if entry == nil {
 		return false
 	}
-	header, _, _ := packfile.ParseHeader(entry) // If it is damaged, inflate says so.
-	c.shortcut, c.largest = entry, max(c.largest, header.Size)
+	header, _, _ := packfile.ParseHeader(id.Format(), entry) // If it is damaged, inflate says so.
+	c.shortcut, c.format, c.largest = entry, id.Format(), max(c.largest, header.Size)
 	return true
 }
 
@@ -233,7 +234,7 @@ func (c *chain) apply(ctx context.Context) ([]byte, error) {
 func (c *chain) base(ctx context.Context) (data []byte, err error) {
 	switch e := c.whole; {
 	case c.shortcut != nil:
-		data, _, err = inflate(c.shortcut)
+		data, _, err = inflate(c.format, c.shortcut)
 		c.shortcut = nil
 	case e != nil:
 		var base object.ID
@@ -291,11 +292,11 @@ func (e Entry) inflateStored(ctx context.Context, stored []byte) (_ []byte, _ ob
 			return nil, object.ID{}, err
 		}
 	}
-	header, _, _ := packfile.ParseHeader(stored) // If it is damaged, inflate says so.
+	header, _, _ := packfile.ParseHeader(e.ID.Format(), stored) // If it is damaged, inflate says so.
 	if err := budget.Work(ctx, header.Size+budget.StepBytes); err != nil {
 		return nil, object.ID{}, err
 	}
-	data, base, err := inflate(stored)
+	data, base, err := inflate(e.ID.Format(), stored)
 	if err != nil {
 		return nil, object.ID{}, e.damaged(err)
 	}
@@ -306,8 +307,8 @@ func (e Entry) damaged(fault error) error {
 	return fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, e.ID, fault.Error())
 }
 
-func inflate(entry []byte) (data []byte, base object.ID, err error) {
-	header, n, err := packfile.ParseHeader(entry)
+func inflate(f object.Format, entry []byte) (data []byte, base object.ID, err error) {
+	header, n, err := packfile.ParseHeader(f, entry)
 	if err == nil {
 		data, err = packfile.Inflate(entry[n:], header.Size)
 	}

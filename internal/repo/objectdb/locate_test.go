@@ -56,7 +56,7 @@ func (s *site) failing(outcome func(refstore.RootQuery) error) *pushtest.Cluster
 
 func (s *site) expectShortID(through *pushtest.Cluster, id object.ID) {
 	s.t.Helper()
-	short, _ := object.ParseAbbreviation(id.String()[:9])
+	short, _ := object.SHA1.ParseAbbreviation(id.String()[:9])
 	if ids, err := through.Store.NewReader(s.Repo).Expand(s.t.Context(), short); len(ids) != 1 || ids[0] != id {
 		s.t.Errorf("the short id leads to %v (%v)", ids, err)
 	}

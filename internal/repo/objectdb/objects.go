@@ -86,7 +86,7 @@ func (e Entry) readStart(ctx context.Context, maxBytes int64) ([]byte, packfile.
 	if err != nil {
 		return nil, packfile.Header{}, err
 	}
-	header, _, err := packfile.ParseHeader(start)
+	header, _, err := packfile.ParseHeader(e.ID.Format(), start)
 	if err != nil {
 		return nil, packfile.Header{}, e.damaged(err)
 	}

@@ -162,7 +162,7 @@ func (s Scope) FromSnapshot(ctx context.Context, id object.ID) (Object, bool) {
 	if entry == nil || budget.Work(ctx, item.Size) != nil {
 		return Object{}, false
 	}
-	data, _, err := inflate(entry)
+	data, _, err := inflate(id.Format(), entry)
 	if err != nil {
 		return Object{}, false
 	}

@@ -42,7 +42,7 @@ func TestASnapshotThatWasCopiedFromAnUnrelatedTrunkIsRead(t *testing.T) {
 			}
 		}
 		scope, _ := s.Gateway(s.Refs, s.Packs).Store.NewReader(s.Repo).Open(s.Record(pushtest.Trunk).Line).Closure(ctx)
-		id, _ := object.Hash(object.TypeBlob, []byte("text"))
+		id, _ := object.SHA1.Hash(object.TypeBlob, []byte("text"))
 		if o, err := scope.Object(ctx, id); string(o.Data) != "text" {
 			t.Errorf("got %q (%v)", o.Data, err)
 		}

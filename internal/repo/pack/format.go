@@ -37,7 +37,8 @@ var ErrFormat = errors.New("stored pack cannot be read")
 var MaxDepth = limit.Of[uint8](50, 4)
 
 const (
-	entryRowBytes    = 40
+	// entryFieldBytes is what follows the id in the row of an entry.
+	entryFieldBytes  = 20
 	positionRowBytes = 14
 	idRowBytes       = 12
 
@@ -66,8 +67,8 @@ type Entry struct {
 	Offset, End int64
 }
 
-func (e Entry) appendRow(b []byte) []byte {
-	b = appendOffset(object.SHA1.Append(b, e.ID), e.Offset)
+func (e Entry) appendRow(f object.Format, b []byte) []byte {
+	b = appendOffset(f.Append(b, e.ID), e.Offset)
 	b = be.AppendUint32(b, uint32(e.Position))
 	b = be.AppendUint32(b, uint32(min(e.Size, math.MaxUint32)))
 	kind := byte(e.Type)
@@ -77,16 +78,17 @@ func (e Entry) appendRow(b []byte) []byte {
 	return be.AppendUint32(append(b, kind, e.Depth), uint32(e.BaseAt))
 }
 
-func parseEntryRow(b []byte) Entry {
+func parseEntryRow(f object.Format, row []byte) Entry {
+	b := row[f.Size():]
 	return Entry{
-		ID:         object.SHA1.ID(b),
-		Offset:     parseOffset(b[20:]),
-		Position:   line.Position(be.Uint32(b[26:])),
-		Size:       int64(be.Uint32(b[30:])),
-		Type:       object.Type(b[34] &^ onPreviousBit),
-		Depth:      b[35],
-		OnPrevious: b[34]&onPreviousBit != 0,
-		BaseAt:     line.Position(be.Uint32(b[36:])),
+		ID:         f.ID(row),
+		Offset:     parseOffset(b),
+		Position:   line.Position(be.Uint32(b[6:])),
+		Size:       int64(be.Uint32(b[10:])),
+		Type:       object.Type(b[14] &^ onPreviousBit),
+		Depth:      b[15],
+		OnPrevious: b[14]&onPreviousBit != 0,
+		BaseAt:     line.Position(be.Uint32(b[16:])),
 	}
 }
 
@@ -132,13 +134,13 @@ type Root struct {
 	Complete bool
 }
 
-func (r Root) encodeNote(w *wire.Writer) {
-	w.Fixed(object.SHA1.Bytes(&r.Tree))
+func (r Root) encodeNote(f object.Format, w *wire.Writer) {
+	w.Fixed(f.Bytes(&r.Tree))
 	w.Int(r.Time)
 	for _, ids := range [][]object.ID{r.Parents, r.Landed} {
 		w.Len(len(ids))
 		for _, id := range ids {
-			w.Fixed(object.SHA1.Bytes(&id))
+			w.Fixed(f.Bytes(&id))
 		}
 	}
 	r.Needs.Encode(w)
@@ -146,14 +148,14 @@ func (r Root) encodeNote(w *wire.Writer) {
 	w.Bool(r.Complete)
 }
 
-func (r *Root) decodeNote(note []byte) error {
+func (r *Root) decodeNote(f object.Format, note []byte) error {
 	in := wire.NewReader(note)
-	in.Fixed(object.SHA1.Bytes(&r.Tree))
+	in.Fixed(f.Bytes(&r.Tree))
 	r.Time = in.Int()
 	for _, ids := range []*[]object.ID{&r.Parents, &r.Landed} {
 		*ids = make([]object.ID, in.Len())
 		for i := range *ids {
-			in.Fixed(object.SHA1.Bytes(&(*ids)[i]))
+			in.Fixed(f.Bytes(&(*ids)[i]))
 		}
 	}
 	r.Needs, r.Covers = line.DecodeFrontier(in), line.DecodeFrontier(in)
@@ -167,7 +169,7 @@ type idRow struct {
 	target uint32
 }
 
-func prefixOf(id object.ID) uint64 { return be.Uint64(object.SHA1.Bytes(&id)) }
+func prefixOf(id object.ID) uint64 { return be.Uint64(id[:]) }
 
 func (r idRow) append(b []byte) []byte {
 	return be.AppendUint32(be.AppendUint64(b, r.prefix), r.target)

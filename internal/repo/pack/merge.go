@@ -19,7 +19,7 @@ import (
 func Merge(ctx context.Context, out io.Writer, packs []*Reader) error {
 	m := merger{to: out, out: bufio.NewWriterSize(out, packstore.BlockBytes), packs: packs}
 	total := &m.total
-	total.after = packs[0].after
+	total.after, total.ids = packs[0].after, packs[0].ids
 	for _, r := range packs {
 		if r.after != total.after+line.Position(total.positions) || r.entries > math.MaxUint32-total.entries {
 			return errors.New("packs to merge must be consecutive, and hold under 2^32 entries")
@@ -117,7 +117,7 @@ func (m *merger) rows(ctx context.Context, r *Reader, first, stop uint32, moved 
 			return err
 		}
 		e.Offset += moved
-		m.put(e.appendRow(m.out.AvailableBuffer()))
+		m.put(e.appendRow(m.total.ids, m.out.AvailableBuffer()))
 	}
 	return nil
 }

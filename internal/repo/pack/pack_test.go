@@ -40,7 +40,7 @@ func rootOf(p position, at line.Position) Root {
 }
 
 func write(out io.Writer, after line.Position, positions []position) error {
-	return writeAll(NewWriter(out, after, ""), positions)
+	return writeAll(NewWriter(object.SHA1, out, after, ""), positions)
 }
 
 func writeAll(w *Writer, positions []position) error {
@@ -233,7 +233,7 @@ func TestHoldingBlobsBackChangesNoByte(t *testing.T) {
 	must(t, write(&want, 0, positions))
 	for _, maxBytes := range []int{100, 2 * backlogBytes, 4 * backlogBytes} {
 		var got bytes.Buffer
-		w := NewWriter(&got, 0, t.TempDir())
+		w := NewWriter(object.SHA1, &got, 0, t.TempDir())
 		w.HoldBlobs(int64(maxBytes))
 		must(t, writeAll(w, positions))
 		if !bytes.Equal(got.Bytes(), want.Bytes()) {
@@ -275,7 +275,7 @@ func TestASliceIsThePackThatAWriterWouldMake(t *testing.T) {
 
 func TestTheNotesOfManyRootsWaitOnDisk(t *testing.T) {
 	dir := t.TempDir()
-	w := NewWriter(io.Discard, 0, dir)
+	w := NewWriter(object.SHA1, io.Discard, 0, dir)
 	for range 3 * backlogBytes / object.SHA1Bytes {
 		w.StartRoot(Root{})
 	}

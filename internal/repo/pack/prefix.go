@@ -21,7 +21,7 @@ func (r *Reader) WritePrefix(ctx context.Context, out io.Writer, last line.Posit
 	}
 	m := merger{to: out, out: bufio.NewWriterSize(out, packstore.BlockBytes), total: footer{
 		dataBytes: x.Bytes(), blobBytes: x.Blobs.End, noteBytes: end.noteBytes,
-		entries: x.Count(), blobs: x.Blobs.Count, positions: uint32(last - r.after), after: r.after,
+		entries: x.Count(), blobs: x.Blobs.Count, positions: uint32(last - r.after), after: r.after, ids: r.ids,
 	}}
 	rootID := func(position uint32) (uint32, bool) {
 		kept := line.Position(position) <= last

@@ -56,6 +56,9 @@ func (r *Reader) Sequential() *Reader {
 	return &view
 }
 
+// Format is that of the pack's ids.
+func (r *Reader) Format() object.Format { return r.ids }
+
 // Positions says that the pack holds the positions after after, up to last.
 func (r *Reader) Positions() (after, last line.Position) {
 	return r.after, r.after + line.Position(r.positions)
@@ -162,14 +165,14 @@ func (r *Reader) Entry(ctx context.Context, number uint32) (Entry, error) {
 	if number >= r.entries {
 		return Entry{}, fmt.Errorf("%w: %s has no entry %d", ErrDamaged, r.at.Name, number)
 	}
-	rows, err := r.rows(ctx, r.entriesAt(), entryRowBytes, number, min(2, r.entries-number))
+	rows, err := r.rows(ctx, r.entriesAt(), r.entryRowBytes(), number, min(2, r.entries-number))
 	if err != nil {
 		return Entry{}, err
 	}
-	e := parseEntryRow(rows)
+	e := parseEntryRow(r.ids, rows)
 	e.Number, e.End = number, r.dataBytes
-	if len(rows) > entryRowBytes {
-		e.End = parseOffset(rows[entryRowBytes+object.SHA1Bytes:])
+	if next := rows[r.entryRowBytes():]; len(next) > 0 {
+		e.End = parseOffset(next[r.ids.Size():])
 	}
 	return e, nil
 }
@@ -216,7 +219,7 @@ func (r *Reader) Root(ctx context.Context, p line.Position) (Root, error) {
 		return Root{}, err
 	}
 	root := Root{ID: e.ID, Type: e.Type, Position: p}
-	if err := root.decodeNote(note); err != nil {
+	if err := root.decodeNote(r.ids, note); err != nil {
 		return Root{}, fmt.Errorf("%w: position %d of %s: %w", ErrDamaged, p, r.at.Name, err)
 	}
 	return root, nil

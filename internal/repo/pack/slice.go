@@ -17,7 +17,7 @@ func WriteSlice(ctx context.Context, out io.Writer, packs []*Reader, after, last
 	if from, to := packs[0].Positions(); from == after && to == last {
 		return packs[0].Copy(ctx, out, 0, packs[0].at.Size)
 	}
-	s := slicer{merger: merger{out: bufio.NewWriterSize(out, packstore.BlockBytes), total: footer{after: after}}}
+	s := slicer{merger: merger{out: bufio.NewWriterSize(out, packstore.BlockBytes), total: footer{after: after, ids: packs[0].ids}}}
 	parts := make([]part, len(packs))
 	for i, r := range packs {
 		var err error
@@ -101,7 +101,7 @@ func (s *slicer) entries(ctx context.Context, r *Reader, run Run, offset int64) 
 			return err
 		}
 		e.Offset += offset - run.Offset
-		s.put(e.appendRow(s.out.AvailableBuffer()))
+		s.put(e.appendRow(s.total.ids, s.out.AvailableBuffer()))
 		s.entryIDs = append(s.entryIDs, idRow{prefixOf(e.ID), uint32(len(s.entryIDs))})
 	}
 	return nil

@@ -39,9 +39,9 @@ type entryIndex struct {
 
 // NewWriter begins a pack whose first position follows after. Much structure waits in a nameless file
 // in scratchDir, so a Writer that is not closed must be discarded.
-func NewWriter(out io.Writer, after line.Position, scratchDir string) *Writer {
+func NewWriter(f object.Format, out io.Writer, after line.Position, scratchDir string) *Writer {
 	return &Writer{
-		out: out, footer: footer{after: after}, blobsHeld: backlog{dir: scratchDir}, structure: backlog{dir: scratchDir},
+		out: out, footer: footer{after: after, ids: f}, blobsHeld: backlog{dir: scratchDir}, structure: backlog{dir: scratchDir},
 		olderNotes: backlog{dir: scratchDir},
 	}
 }
@@ -59,7 +59,7 @@ func (w *Writer) StartRoot(root Root) {
 	w.positions++
 	w.positionRows = w.totals().append(w.positionRows)
 	before := len(w.notes)
-	root.encodeNote(&w.notes)
+	root.encodeNote(w.ids, &w.notes)
 	w.noteBytes += int64(len(w.notes) - before)
 	if len(w.notes) > backlogBytes {
 		_, err := w.olderNotes.Write(w.notes)
@@ -82,7 +82,7 @@ func (w *Writer) StartEntry(e Entry) {
 		index, e.Offset = &w.blobIndex, w.blobBytes
 		w.blobs++
 	}
-	index.rows = e.appendRow(index.rows)
+	index.rows = e.appendRow(w.ids, index.rows)
 	index.ids = append(index.ids, idRow{prefixOf(e.ID), uint32(len(index.ids))})
 	w.entries++
 }
@@ -123,7 +123,7 @@ func (w *Writer) Close() error {
 	}
 	for i := range w.structureIndex.ids {
 		w.structureIndex.ids[i].target += w.blobs
-		offset := w.structureIndex.rows[i*entryRowBytes+object.SHA1Bytes:]
+		offset := w.structureIndex.rows[i*int(w.entryRowBytes())+w.ids.Size():]
 		appendOffset(offset[:0], parseOffset(offset)+w.blobBytes)
 	}
 	w.rootIDs = uint32(len(w.rootIDRows))

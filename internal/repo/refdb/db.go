@@ -273,7 +273,7 @@ func (db *DB) tips(ctx context.Context, repo cluster.RepoID, refs []string, part
 // DecodeTip reads at least HeadBytes of what is stored under a ref's key.
 func DecodeTip(e refstore.Entry) (Tip, error) {
 	r := Record{Key: e.Key}
-	err := r.decodeHead(wire.NewReader(e.Value))
+	_, _, err := r.decodeHead(wire.NewReader(e.Value))
 	return Tip{Ref: e.Key.Name, ID: r.Tip, Peeled: r.Peeled}, err
 }
 

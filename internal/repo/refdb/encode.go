@@ -32,6 +32,13 @@ func (r *Record) format() byte {
 	return 1
 }
 
+func (r *Record) objectFormat() object.Format {
+	if r.Kind == Landing {
+		return object.FormatOf(r.Landed...)
+	}
+	return r.Tip.Format()
+}
+
 // How Discarded and ByRestore are stored.
 const (
 	fateKept byte = iota
@@ -52,10 +59,11 @@ func (r *Record) fate() byte {
 // Encode returns the value that Decode reads.
 func (r *Record) Encode() []byte {
 	w := make(wire.Writer, 0, 256+len(r.LogTail))
-	w.Byte(r.format())
+	f := r.objectFormat()
+	w.Byte(f.Mark(r.format()))
 	w.Byte(byte(r.Kind))
-	w.Fixed(object.SHA1.Bytes(&r.Tip))
-	w.Fixed(object.SHA1.Bytes(&r.Peeled))
+	w.Fixed(f.Bytes(&r.Tip))
+	w.Fixed(f.Bytes(&r.Peeled))
 	w.Bool(r.Retiring)
 	w.Int(r.Time.UnixMilli())
 	switch r.Kind {
@@ -79,7 +87,7 @@ func (r *Record) Encode() []byte {
 		}
 		r.Line.Encode(&w)
 		if r.format() >= formatSnapshot {
-			r.Line.Snapshot.Encode(&w)
+			r.Line.Snapshot.Encode(f, &w)
 		}
 		w.Fixed(r.LogTail)
 	case ReplacedPacks, WriteLease, SpoolLease:
@@ -101,7 +109,7 @@ func (r *Record) Encode() []byte {
 	case Landing:
 		w.Len(len(r.Landed))
 		for _, id := range r.Landed {
-			w.Fixed(object.SHA1.Bytes(&id))
+			w.Fixed(f.Bytes(&id))
 		}
 	case Note:
 		w.Fixed(r.Body)
@@ -118,19 +126,20 @@ func (r *Record) Encode() []byte {
 	return w
 }
 
-// decodeHead reads the first HeadBytes of a record.
-func (r *Record) decodeHead(in *wire.Reader) error {
-	if v := in.Byte(); v == 0 || v > format {
-		return fmt.Errorf("the record of %q has format %d and this program reads up to %d: upgrade it",
+// decodeHead reads the head of a record, and returns its format and that of its ids.
+func (r *Record) decodeHead(in *wire.Reader) (byte, object.Format, error) {
+	v, f := object.Unmark(in.Byte())
+	if v == 0 || v > format {
+		return v, f, fmt.Errorf("the record of %q has format %d and this program reads up to %d: upgrade it",
 			r.Key.Name, v, format)
 	}
 	r.Kind = Kind(in.Byte())
 	if r.Kind > LFSFile {
-		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
+		return v, f, fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
-	in.Fixed(object.SHA1.Bytes(&r.Tip))
-	in.Fixed(object.SHA1.Bytes(&r.Peeled))
-	return in.Err()
+	in.Fixed(f.Bytes(&r.Tip))
+	in.Fixed(f.Bytes(&r.Peeled))
+	return v, f, in.Err()
 }
 
 // Decode gives meaning to an entry of the store.
@@ -144,7 +153,8 @@ func Decode(e refstore.Entry) (*Record, error) {
 		return r, nil
 	}
 	in := wire.NewReader(e.Value)
-	if err := r.decodeHead(in); err != nil {
+	v, f, err := r.decodeHead(in)
+	if err != nil {
 		return nil, err
 	}
 	r.Retiring = in.Bool()
@@ -152,12 +162,12 @@ func Decode(e refstore.Entry) (*Record, error) {
 	switch r.Kind {
 	case Live, FormerLine:
 		r.Pusher = in.Text()
-		if e.Value[0] >= formatOwners {
+		if v >= formatOwners {
 			for range in.Len() {
 				r.Owners = append(r.Owners, Owner{Credential: in.Text(), Person: in.Text(), Verified: in.Bool()})
 			}
 		}
-		if e.Value[0] >= formatOptions {
+		if v >= formatOptions {
 			r.Options = in.Text()
 		}
 		fate := in.Byte()
@@ -167,8 +177,8 @@ func Decode(e refstore.Entry) (*Record, error) {
 			in.Fixed(r.Ops[i][:])
 		}
 		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
-		if e.Value[0] >= formatSnapshot {
-			r.Line.Snapshot = line.DecodeSnapshot(in, e.Key.Repo, e.Key.Slot())
+		if v >= formatSnapshot {
+			r.Line.Snapshot = line.DecodeSnapshot(f, in, e.Key.Repo, e.Key.Slot())
 		}
 		if in.More() {
 			r.LogTail = bytes.Clone(in.Rest())
@@ -192,7 +202,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 	case Landing:
 		r.Landed = make([]object.ID, in.Len())
 		for i := range r.Landed {
-			in.Fixed(object.SHA1.Bytes(&r.Landed[i]))
+			in.Fixed(f.Bytes(&r.Landed[i]))
 		}
 	case Note:
 		r.Body = in.Rest()

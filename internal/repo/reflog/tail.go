@@ -83,13 +83,14 @@ func Carried(record *refdb.Record) []Entry {
 // encode says nothing twice, and takes about 25 bytes an update.
 func (t logTail) encode() []byte {
 	w := make(wire.Writer, 0, 64+32*len(t.entries))
-	w.Byte(format)
+	f := object.FormatOf(t.entries[0].Old, t.entries[0].New)
+	w.Byte(f.Mark(format))
 	w.Len(len(t.entries))
 	w.Int(t.born)
 	last := Entry{Time: time.UnixMicro(t.born), New: t.entries[0].Old}
 	w.Bool(!last.New.IsZero())
 	if !last.New.IsZero() {
-		w.Fixed(object.SHA1.Bytes(&last.New))
+		w.Fixed(f.Bytes(&last.New))
 	}
 	for _, e := range t.entries {
 		flags := flagIf(e.Forced, flagForced) | flagIf(e.New.IsZero(), flagDeleted) |
@@ -97,7 +98,7 @@ func (t logTail) encode() []byte {
 		w.Byte(flags)
 		w.Int(e.Time.UnixMicro() - last.Time.UnixMicro())
 		if flags&flagDeleted == 0 {
-			w.Fixed(object.SHA1.Bytes(&e.New))
+			w.Fixed(f.Bytes(&e.New))
 		}
 		if flags&flagNewPusher != 0 {
 			w.Text(e.Pusher)
@@ -119,7 +120,8 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 		return logTail{}, nil
 	}
 	r := wire.NewReader(encoded)
-	if v := r.Byte(); v != format {
+	v, f := object.Unmark(r.Byte())
+	if v != format {
 		return logTail{}, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
 	}
 	updates := r.Len()
@@ -129,7 +131,7 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 	born := r.Int()
 	e := Entry{Time: time.UnixMicro(born)}
 	if r.Bool() {
-		r.Fixed(object.SHA1.Bytes(&e.New))
+		r.Fixed(f.Bytes(&e.New))
 	}
 	entries := slices.Grow([]Entry(nil), updates+1) // with room for the next
 	for range updates {
@@ -137,7 +139,7 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 		e.Time, e.Forced = time.UnixMicro(e.Time.UnixMicro()+r.Int()), flags&flagForced != 0
 		e.Old, e.New = e.New, (object.ID{})
 		if flags&flagDeleted == 0 {
-			r.Fixed(object.SHA1.Bytes(&e.New))
+			r.Fixed(f.Bytes(&e.New))
 		}
 		if flags&flagNewPusher != 0 {
 			e.Pusher = r.Text()

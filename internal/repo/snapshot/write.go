@@ -65,7 +65,7 @@ func (r *Reader) WriteLayer(ctx context.Context, out io.Writer, tree object.ID, 
 	if err != nil {
 		return err
 	}
-	w := writer{below: r, graphs: graphs, source: source, out: pack.NewWriter(out, 0, scratchDir), added: map[object.ID]address{}}
+	w := writer{below: r, graphs: graphs, source: source, out: pack.NewWriter(tree.Format(), out, 0, scratchDir), added: map[object.ID]address{}}
 	defer w.out.Discard()
 	w.out.HoldBlobs(heldBlobsBytes)
 	w.out.StartRoot(pack.Root{})
@@ -159,7 +159,7 @@ func (w *writer) writeBlobs(ctx context.Context) error {
 func (w *writer) writeTrees(ctx context.Context) error {
 	for o, err := range w.source(ctx, w.trees.nextBatch()) {
 		if err == nil {
-			err = errors.Join(w.write(o), w.noteChildren(o.Whole))
+			err = errors.Join(w.write(o), w.noteChildren(o.ID.Format(), o.Whole))
 		}
 		if err == nil && len(w.unlinkedIDs) >= batchObjects {
 			err = w.link(ctx)
@@ -171,8 +171,8 @@ func (w *writer) writeTrees(ctx context.Context) error {
 	return w.link(ctx)
 }
 
-func (w *writer) noteChildren(entry []byte) error {
-	header, length, err := packfile.ParseHeader(entry)
+func (w *writer) noteChildren(f object.Format, entry []byte) error {
+	header, length, err := packfile.ParseHeader(f, entry)
 	if err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func (w *writer) noteChildren(entry []byte) error {
 		return err
 	}
 	var children []child
-	err = object.Added(tree, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+	err = f.Added(tree, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 		if t := e.Mode.Type(); t != object.TypeCommit { // a submodule
 			children, w.unlinkedIDs = append(children, child{e.ID, t}), append(w.unlinkedIDs, e.ID)
 		}

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 // Agreement is the last tip that a ref had both here and on a mirrored server. The cluster only keeps it, for package mirror.
@@ -68,17 +69,23 @@ type storedAgreement struct {
 	Witnesses []string
 }
 
-// encode gives the tip, the epoch, and a line for each witness.
+// encode gives the start of the tip, the epoch with the mark of the tip's format, the rest of the tip, and a line for each witness.
 func (a storedAgreement) encode() []byte {
-	return append(binary.BigEndian.AppendUint64(object.SHA1.Bytes(&a.Tip), uint64(a.Recovered)), strings.Join(a.Witnesses, "\n")...)
+	f, epoch := a.Tip.Format(), binary.BigEndian.AppendUint64(nil, uint64(a.Recovered))
+	epoch[0] = f.Mark(epoch[0])
+	return slices.Concat(object.SHA1.Bytes(&a.Tip), epoch, f.Rest(&a.Tip), []byte(strings.Join(a.Witnesses, "\n")))
 }
 
 func agreementIn(body []byte) (a storedAgreement) {
-	const epochBytes = 8
-	if rest := body[copy(object.SHA1.Bytes(&a.Tip), body):]; len(rest) >= epochBytes {
-		a.Recovered = cluster.Epoch(binary.BigEndian.Uint64(rest))
-		a.Witnesses = strings.FieldsFunc(string(rest[epochBytes:]), func(c rune) bool { return c == '\n' })
-	}
+	var epoch [8]byte
+	var f object.Format
+	in := wire.NewReader(body) // An old one ends after its tip.
+	in.Fixed(object.SHA1.Bytes(&a.Tip))
+	in.Fixed(epoch[:])
+	epoch[0], f = object.Unmark(epoch[0])
+	in.Fixed(f.Rest(&a.Tip))
+	a.Recovered = cluster.Epoch(binary.BigEndian.Uint64(epoch[:]))
+	a.Witnesses = strings.FieldsFunc(string(in.Rest()), func(c rune) bool { return c == '\n' })
 	return a
 }
 

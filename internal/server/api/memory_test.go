@@ -145,7 +145,7 @@ func (s *scale) weigh(token, method, path, body string, header ...string) int {
 func (s *scale) folder(mode object.Mode, id object.ID, count int, format string) object.ID {
 	var tree []byte
 	for i := range count {
-		tree = object.AppendEntry(tree, object.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, format, i), ID: id})
+		tree = object.SHA1.AppendEntry(tree, object.TreeEntry{Mode: mode, Name: fmt.Appendf(nil, format, i), ID: id})
 	}
 	return s.Client.Add(object.TypeTree, tree, id)
 }

@@ -136,7 +136,7 @@ func (s *server) listChanges(ctx context.Context, r request) (page Changes, _ er
 // pushedCommit takes a whole id on trust, since a change's outcome outlasts its commit.
 func (s *server) pushedCommit(ctx context.Context, r request) (object.ID, error) {
 	name := r.http.PathValue("commit")
-	if _, isShort := object.ParseAbbreviation(name); isShort {
+	if _, isShort := object.SHA1.ParseAbbreviation(name); isShort {
 		commit, err := s.commitNamed(ctx, r, name)
 		if err == nil {
 			r.http.SetPathValue("commit", commit.ID.String()) // A wait asks many times.

@@ -51,7 +51,7 @@ func (b Blob) header(ctx context.Context) (_ packfile.Header, length int, _ erro
 	if err != nil {
 		return packfile.Header{}, 0, err
 	}
-	return packfile.ParseHeader(start)
+	return packfile.ParseHeader(e.ID.Format(), start)
 }
 
 // Bytes returns the content, which counts as kept.

@@ -44,7 +44,7 @@ func Describe(ctx context.Context, commit objectdb.Root) (Description, error) {
 	c, err := object.ParseCommit(charset.Decode(data))
 	return Description{
 		Author: object.ParseSignature(c.Author), Committer: object.ParseSignature(c.Committer),
-		Signed: object.Field(data, "gpgsig ") != nil, text: string(c.Message),
+		Signed: object.Field(data, commit.ID.Format().SignatureField()) != nil, text: string(c.Message),
 		authorZone: object.SignatureZone(c.Author), committerZone: object.SignatureZone(c.Committer),
 	}, err
 }

@@ -36,6 +36,7 @@ type Edit struct {
 
 // A Draft is a commit to be made.
 type Draft struct {
+	Format object.Format
 	// Parent is zero for the first commit of a history.
 	Parent objectdb.Root
 	// Author reads "Name <address> seconds zone", and is the committer too.
@@ -55,7 +56,7 @@ type Made struct {
 
 // Make reads only the folders that the edits are in.
 func (d Draft) Make(ctx context.Context) (made Made, err error) {
-	e := editor{entries: map[object.ID][]byte{}, stored: map[object.ID]bool{}}
+	e := editor{format: d.Format, entries: map[object.ID][]byte{}, stored: map[object.ID]bool{}}
 	for _, edit := range d.Edits {
 		if err := checkPath(edit.Path); err != nil {
 			return made, err
@@ -100,6 +101,7 @@ func checkPath(path string) error {
 
 type editor struct {
 	Tree
+	format object.Format
 	// entries has each new object as a pack holds it. Stored has the old ones that have been met, which must not be sent:
 	// two folders that change places would be deltas of each other.
 	entries map[object.ID][]byte
@@ -121,7 +123,7 @@ func (e *editor) folder(ctx context.Context, path string, id object.ID, edits []
 		return id, err
 	}
 	e.stored[id] = true
-	untouched, touched, err := takeEntries(old, byName)
+	untouched, touched, err := takeEntries(e.format, old, byName)
 	if err != nil {
 		return id, err
 	}
@@ -134,7 +136,7 @@ func (e *editor) folder(ctx context.Context, path string, id object.ID, edits []
 			added = append(added, object.TreeEntry{Mode: f.Mode, Name: []byte(name), ID: f.ID})
 		}
 	}
-	tree := insertEntries(untouched, added)
+	tree := insertEntries(e.format, untouched, added)
 	if len(tree) == 0 && path != "" {
 		return object.ID{}, nil
 	}
@@ -142,10 +144,10 @@ func (e *editor) folder(ctx context.Context, path string, id object.ID, edits []
 }
 
 // takeEntries returns a tree without some names, and what it had under those.
-func takeEntries(tree []byte, names map[string][]Edit) (rest []byte, taken map[string]File, _ error) {
+func takeEntries(f object.Format, tree []byte, names map[string][]Edit) (rest []byte, taken map[string]File, _ error) {
 	rest, taken = make([]byte, 0, len(tree)), map[string]File{}
 	for len(tree) > 0 {
-		entry, after, err := object.NextEntry(tree)
+		entry, after, err := f.NextEntry(tree)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -159,18 +161,18 @@ func takeEntries(tree []byte, names map[string][]Edit) (rest []byte, taken map[s
 	return rest, taken, nil
 }
 
-func insertEntries(tree []byte, entries []object.TreeEntry) []byte {
+func insertEntries(f object.Format, tree []byte, entries []object.TreeEntry) []byte {
 	slices.SortFunc(entries, object.CompareEntries)
 	merged := make([]byte, 0, len(tree)+64*len(entries))
 	for _, entry := range entries {
 		for {
-			next, after, err := object.NextEntry(tree)
+			next, after, err := f.NextEntry(tree)
 			if err != nil || object.CompareEntries(next, entry) > 0 {
 				break
 			}
 			merged, tree = append(merged, tree[:len(tree)-len(after)]...), after
 		}
-		merged = object.AppendEntry(merged, entry)
+		merged = f.AppendEntry(merged, entry)
 	}
 	return append(merged, tree...)
 }
@@ -230,7 +232,7 @@ func (e *editor) write(ctx context.Context, old File, edit Edit) (f File, err er
 
 // add makes an object, as a delta if a base is given.
 func (e *editor) add(ctx context.Context, t object.Type, data []byte, baseID object.ID, base []byte) (object.ID, error) {
-	id, err := object.Hash(t, data)
+	id, err := e.format.Hash(t, data)
 	if err != nil {
 		return id, refuse("%v", err)
 	}
@@ -249,7 +251,7 @@ func (e *editor) add(ctx context.Context, t object.Type, data []byte, baseID obj
 func (e *editor) pack() []byte {
 	maps.DeleteFunc(e.entries, func(id object.ID, _ []byte) bool { return e.stored[id] })
 	var pack bytes.Buffer
-	w := packfile.NewWriter(&pack, uint32(len(e.entries)))
+	w := packfile.NewWriter(e.format, &pack, uint32(len(e.entries)))
 	for _, id := range slices.SortedFunc(maps.Keys(e.entries), object.ID.Compare) {
 		_, _ = w.Write(e.entries[id]) // A buffer does not fail.
 	}
@@ -272,7 +274,7 @@ func (m Made) Repeats(ctx context.Context, stored objectdb.Root) (object.ID, err
 		if err := budget.Work(ctx, len(m.Message)); err != nil {
 			return object.ID{}, err
 		}
-		id, err := object.Hash(object.TypeCommit, m.textBy(author))
+		id, err := m.ID.Format().Hash(object.TypeCommit, m.textBy(author))
 		if id == stored.ID || slices.Contains(stored.Landed, id) || err != nil {
 			return id, err
 		}

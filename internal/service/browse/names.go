@@ -72,7 +72,7 @@ func rootNamed(ctx context.Context, r *objectdb.Reader, name string) (objectdb.R
 		return Root(ctx, r, id)
 	}
 	record, err := Ref(ctx, r, meanings(r.Repo.Trunk, name)...)
-	if short, isShort := object.ParseAbbreviation(name); isShort && errors.Is(err, ErrNotFound) {
+	if short, isShort := object.SHA1.ParseAbbreviation(name); isShort && errors.Is(err, ErrNotFound) {
 		return abbreviated(ctx, r, short)
 	}
 	if err != nil {

@@ -112,7 +112,7 @@ func (s *substituter) nameByTag(ctx context.Context, options string) (_ string, 
 	if err != nil || isEnough && !isRenamed {
 		return name, true, err
 	}
-	short, err := s.shorten(ctx, s.commit.ID, cmp.Or(q.digits, 2*object.SHA1Bytes))
+	short, err := s.shorten(ctx, s.commit.ID, cmp.Or(q.digits, 2*object.MaxIDBytes))
 	return fmt.Sprintf("%s-%d-g%s", name, nearest.depth, short), true, err
 }
 

@@ -118,12 +118,12 @@ func (s *substituter) value(ctx context.Context, piece string) (value string, kn
 // shorten returns as few digits as tell an id from that of every other commit and tag.
 func (s *substituter) shorten(ctx context.Context, id object.ID, leastDigits int) (string, error) {
 	short := id.String()[:shortIDDigits]
-	abbreviation, _ := object.ParseAbbreviation(short)
+	abbreviation, _ := id.Format().ParseAbbreviation(short)
 	others, err := s.reader.Expand(ctx, abbreviation)
 	for slices.ContainsFunc(others, func(other object.ID) bool { return other != id && strings.HasPrefix(other.String(), short) }) {
 		short = id.String()[:len(short)+1]
 	}
-	return id.String()[:max(len(short), min(leastDigits, 2*object.SHA1Bytes))], err
+	return id.String()[:max(len(short), min(leastDigits, 2*id.Format().Size()))], err
 }
 
 func (s *substituter) describe(ctx context.Context) error {

@@ -65,7 +65,7 @@ func (t Tree) child(ctx context.Context, folder File, name string) (File, error)
 	defer budget.Release(ctx, len(data))
 	for len(data) > 0 && err == nil {
 		var e object.TreeEntry
-		e, data, err = object.NextEntry(data)
+		e, data, err = folder.ID.Format().NextEntry(data)
 		if string(e.Name) == name {
 			return fileIn(folder, e), nil
 		}
@@ -101,7 +101,7 @@ func (t Tree) walk(ctx context.Context, top File, visit func(File) error) error 
 		defer above.Give(levelBytes + int64(len(data)))
 		for len(data) > 0 && err == nil {
 			var e object.TreeEntry
-			if e, data, err = object.NextEntry(data); err != nil {
+			if e, data, err = folder.ID.Format().NextEntry(data); err != nil {
 				return err
 			}
 			f := fileIn(folder, e)

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"io"
 	"math"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -35,7 +35,7 @@ func newBulk(of line.Name, packs []line.Pack) bulk {
 	return b
 }
 
-func (b bulk) hash() string { return hex.EncodeToString(b.checksum[:]) }
+func (b bulk) hash() string { return b.checksum.String() }
 
 // name identifies the content, which does not depend on where the packs are.
 func (b bulk) name() string {
@@ -56,6 +56,7 @@ func (b bulk) packNames(yield func(packstore.Name, refdb.Reach) bool) {
 
 // bulkReader reads a bulk from any offset. Unless it is read to the end, its context must end.
 type bulkReader struct {
+	format          object.Format
 	ctx             context.Context
 	header, trailer []byte
 	pieces          []piece
@@ -68,13 +69,14 @@ type bulkReader struct {
 }
 
 func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, error) {
-	r := &bulkReader{ctx: ctx, trailer: b.checksum[:]}
+	r := &bulkReader{ctx: ctx}
 	var all plan
 	for _, at := range b.packs {
 		p, err := pack.Open(ctx, store, at)
 		if err != nil {
 			return nil, err
 		}
+		r.format = p.Format()
 		x, err := p.Stretch(ctx, 0, math.MaxUint32)
 		if err != nil {
 			return nil, err
@@ -89,8 +91,8 @@ func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, err
 		return nil, errTooLarge
 	}
 	var header bytes.Buffer
-	packfile.NewWriter(&header, uint32(all.objects))
-	r.header, r.pieces = header.Bytes(), all.pieces
+	packfile.NewWriter(r.format, &header, uint32(all.objects))
+	r.header, r.pieces, r.trailer = header.Bytes(), all.pieces, r.format.Bytes(&b.checksum)
 	r.size = all.copiedBytes + int64(len(r.header)+len(r.trailer))
 	return r, nil
 }

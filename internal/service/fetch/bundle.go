@@ -46,10 +46,9 @@ type bundle struct {
 }
 
 func (b *bundle) fields(c *message.Codec) {
-	id := func(id *object.ID, c *message.Codec) { message.Fixed(c, 1, object.SHA1.Bytes(id)) }
-	message.Fixed(c, 1, object.SHA1.Bytes(&b.tip))
-	message.List(c, 2, &b.prerequisites, id)
-	message.List(c, 3, &b.commits, id)
+	message.ID(c, 1, &b.tip)
+	message.IDs(c, 2, &b.prerequisites)
+	message.IDs(c, 3, &b.commits)
 	message.Int(c, 4, &b.objects)
 	message.Bytes(c, 5, &b.pack)
 }
@@ -71,7 +70,7 @@ type refKey struct {
 // push was recent and small. Held is the tip of the bundle that the reader has already.
 func (f *Fetcher) AttachLastPush(ctx context.Context, e refstore.Entry, held string) []byte {
 	tip, err := refdb.DecodeTip(e)
-	if err != nil || string(object.SHA1.Bytes(&tip.ID)) == held {
+	if err != nil || tip.ID.Key() == held {
 		return nil
 	}
 	repo, _ := f.store.RefDB.Repo(e.Key.Repo)

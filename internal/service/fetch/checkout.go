@@ -150,7 +150,7 @@ func (p *picker) appendChildren(ctx context.Context, to []part, parent part) ([]
 		return nil, err
 	}
 	defer budget.Release(ctx, len(tree))
-	err = object.Added(tree, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+	err = parent.id.Format().Added(tree, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 		if t := e.Mode.Type(); t != object.TypeCommit && !p.filter.excludes(t, 0) {
 			to = append(to, part{id: e.ID, isTree: t == object.TypeTree, scope: parent.scope})
 		}

@@ -233,7 +233,7 @@ func TestPartialFetchLeansOnNoTreeOfACheckout(t *testing.T) {
 	tree := must(object.ParseCommit(w.author.Object(middle).Data)).Tree
 	folder := w.author.Object(tree).Data
 	for _, name := range []string{"src", "0"} {
-		_ = object.Added(folder, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+		_ = object.SHA1.Added(folder, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 			if string(e.Name) == name {
 				tree = e.ID
 			}

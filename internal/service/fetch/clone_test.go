@@ -127,7 +127,7 @@ func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
 	startingAt, isThin, lazy := map[int64]object.ID{}, false, false
 	for range binary.BigEndian.Uint32(body[8:]) {
 		start := int64(len(body) - len(rest))
-		header, n, err := packfile.ParseHeader(rest)
+		header, n, err := packfile.ParseHeader(object.SHA1, rest)
 		if err != nil {
 			c.t.Fatal(err)
 		}
@@ -150,7 +150,7 @@ func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
 			base := c.author.Object(header.Base)
 			data, t = must(packfile.ApplyDelta(base.Data, data)), base.Type
 		}
-		id := must(object.Hash(t, data))
+		id := must(object.SHA1.Hash(t, data))
 		if inPack[id] || leanedOn[id] || c.author.Object(id).Type != t {
 			c.t.Fatalf("%s %s came twice, after a delta against it, or from nowhere", t, id)
 		}
@@ -190,7 +190,7 @@ func (c *clone) reachable(from []object.ID) (all []object.ID) {
 		case object.TypeTag:
 			stack = append(stack, must(object.ParseTag(o.Data)).Target)
 		case object.TypeTree:
-			_ = object.Added(o.Data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+			_ = object.SHA1.Added(o.Data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 				stack = append(stack, e.ID)
 				return nil
 			})

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -73,12 +74,13 @@ type grant struct {
 // link names the packs themselves, so after compaction has replaced them it holds for as long as their pin stays.
 func (s signer) link(b grant) string {
 	var w wire.Writer
-	w.Byte(linkFormat)
+	f := b.checksum.Format()
+	w.Byte(f.Mark(linkFormat))
 	w.Int(b.expires.Unix())
 	w.Text(b.holder.ID)
 	w.Int(b.holder.Created)
 	w.Text(b.holder.Minted)
-	w.Fixed(b.checksum[:])
+	w.Fixed(f.Bytes(&b.checksum))
 	w.Uint(uint64(b.packs[0].Name.Repo))
 	w.Uint(uint64(b.packs[0].Name.Slot))
 	w.Text(b.line.Ref)
@@ -107,12 +109,13 @@ func (s signer) parse(path string) (b grant, ok bool) {
 	}
 	signature, payload := signed[:sha256.Size], signed[sha256.Size:]
 	in := wire.NewReader(payload)
-	if !hmac.Equal(signature, s.sign(payload)) || in.Byte() != linkFormat {
+	version, f := object.Unmark(in.Byte())
+	if !hmac.Equal(signature, s.sign(payload)) || version != linkFormat {
 		return grant{}, false
 	}
 	b.expires = time.Unix(in.Int(), 0)
 	b.holder = auth.Issue{ID: in.Text(), Created: in.Int(), Minted: in.Text()}
-	in.Fixed(b.checksum[:])
+	in.Fixed(f.Bytes(&b.checksum))
 	repo, slot := cluster.RepoID(in.Uint()), cluster.Slot(in.Uint())
 	b.line.Ref = in.Text()
 	in.Fixed(b.line.ID[:])

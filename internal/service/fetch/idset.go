@@ -27,6 +27,7 @@ var idsPerBlock = limit.Of(128, 4)
 type idSet struct {
 	scratchDir string
 	recent     set
+	format     object.Format
 	// count includes the ids in the files.
 	count int64
 
@@ -57,11 +58,11 @@ func (s *idSet) inRun(run *idRun, id object.ID) bool {
 		return found
 	}
 	first := (next - 1) * idsPerBlock
-	block := s.block[:min(idsPerBlock, run.count-first)*object.SHA1Bytes]
-	_, err := run.file.ReadAt(block, int64(first)*object.SHA1Bytes)
+	block := s.block[:min(idsPerBlock, run.count-first)*s.format.Size()]
+	_, err := run.file.ReadAt(block, int64(first*s.format.Size()))
 	s.failure = cmp.Or(s.failure, err)
-	for stored := range slices.Chunk(block, object.SHA1Bytes) {
-		if order := bytes.Compare(stored, object.SHA1.Bytes(&id)); order >= 0 {
+	for stored := range slices.Chunk(block, s.format.Size()) {
+		if order := bytes.Compare(stored, s.format.Bytes(&id)); order >= 0 {
 			return order == 0
 		}
 	}
@@ -70,7 +71,7 @@ func (s *idSet) inRun(run *idRun, id object.ID) bool {
 
 func (s *idSet) add(id object.ID) error {
 	if s.recent.add(id) {
-		s.count++
+		s.count, s.format = s.count+1, max(s.format, id.Format())
 	}
 	if int64(len(s.recent)) >= maxIDs && s.failure == nil {
 		err := s.spill()
@@ -96,9 +97,9 @@ func (s *idSet) spill() error {
 			run.firsts = append(run.firsts, id)
 		}
 		run.count++
-		_, _ = out.Write(object.SHA1.Bytes(&id)) // Flush reports any failure.
+		_, _ = out.Write(s.format.Bytes(&id)) // Flush reports any failure.
 	}
-	s.runs, s.block = append(s.runs, run), make([]byte, idsPerBlock*object.SHA1Bytes)
+	s.runs, s.block = append(s.runs, run), make([]byte, idsPerBlock*s.format.Size())
 	clear(s.recent)
 	return out.Flush()
 }
@@ -106,7 +107,7 @@ func (s *idSet) spill() error {
 // merge yields some ids, which are in order, together with those of a run.
 func (s *idSet) merge(ids iter.Seq[object.ID], run *idRun) iter.Seq[object.ID] {
 	return func(yield func(object.ID) bool) {
-		in := bufio.NewReader(io.NewSectionReader(run.file, 0, int64(run.count)*object.SHA1Bytes))
+		in := bufio.NewReader(io.NewSectionReader(run.file, 0, int64(run.count*s.format.Size())))
 		var stored object.ID
 		left := run.count
 		read := func() bool {
@@ -114,7 +115,7 @@ func (s *idSet) merge(ids iter.Seq[object.ID], run *idRun) iter.Seq[object.ID] {
 				return false
 			}
 			left--
-			_, err := io.ReadFull(in, object.SHA1.Bytes(&stored))
+			_, err := io.ReadFull(in, s.format.Bytes(&stored))
 			s.failure = cmp.Or(s.failure, err)
 			return err == nil
 		}

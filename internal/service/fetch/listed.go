@@ -39,7 +39,7 @@ func (f *Fetcher) NoteListed(repo *cluster.Repo, tip refdb.Tip) {
 // brings the likely one's last push, so that the fetch which follows needs no pack from another node.
 func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, likely string, refs []string) ([]refdb.Tip, error) {
 	began, tips, held := time.Now(), make([]refdb.Tip, len(refs)), f.bundled(repo, likely)
-	lastPush := refdb.Attachment{Ref: likely, Request: string(object.SHA1.Bytes(&held))}
+	lastPush := refdb.Attachment{Ref: likely, Request: held.Key()}
 	records, errs := f.store.RefDB.ReadForFetch(ctx, repo.ID, refs, &lastPush)
 	f.keepBundle(repo, likely, lastPush.Reply, began)
 	for i, record := range records {

@@ -28,16 +28,16 @@ type longLine struct {
 
 func (l *longLine) push(tb testing.TB) {
 	var pack bytes.Buffer
-	out := packfile.NewWriter(&pack, 3)
+	out := packfile.NewWriter(object.SHA1, &pack, 3)
 	add := func(t object.Type, data []byte) object.ID {
 		out.Write(packfile.AppendWhole(nil, t, data))
-		id, _ := object.Hash(t, data)
+		id, _ := object.SHA1.Hash(t, data)
 		return id
 	}
 	file := make([]byte, 64+l.random.Uint64()%1024)
 	l.random.Read(file)
 	entry := object.TreeEntry{Mode: object.ModeFile, Name: []byte("file"), ID: add(object.TypeBlob, file)}
-	commit := fmt.Appendf(nil, "tree %s\n", add(object.TypeTree, object.AppendEntry(nil, entry)))
+	commit := fmt.Appendf(nil, "tree %s\n", add(object.TypeTree, object.SHA1.AppendEntry(nil, entry)))
 	if len(l.tips) > 0 {
 		commit = fmt.Appendf(commit, "parent %s\n", l.tips[len(l.tips)-1])
 	}

@@ -79,7 +79,7 @@ func (p *picker) ownRemoved(ctx context.Context, scope objectdb.Scope, all *remo
 	if err != nil {
 		return 0, err
 	}
-	err = object.Added(old, [][]byte{now}, func(e object.TreeEntry, nows []object.TreeEntry) error {
+	err = r.old.Format().Added(old, [][]byte{now}, func(e object.TreeEntry, nows []object.TreeEntry) error {
 		if e.Mode.Type() == object.TypeCommit || len(p.fates) >= maxPicks/2 {
 			return nil
 		}
@@ -141,7 +141,7 @@ func (p *picker) dropCopies(ctx context.Context, scope objectdb.Scope) error {
 		}
 		tree, err := scope.Load(ctx, next)
 		if err == nil {
-			err = object.Added(tree, nil, visit)
+			err = next.Format().Added(tree, nil, visit)
 		}
 		budget.Release(ctx, len(tree))
 		if err != nil {

@@ -151,18 +151,18 @@ func (s *session) noteFilesAt(ctx context.Context, l *objectdb.Line, at line.Pos
 }
 
 func (s *session) contentKey(id object.ID) cache.Key {
-	return cache.Key{Kind: cache.KindContent, Repo: s.Repo.ID, Name: string(object.SHA1.Bytes(&id))}
+	return cache.Key{Kind: cache.KindContent, Repo: s.Repo.ID, Name: id.Key()}
 }
 
 // noteContent notes which commit has a tree or a blob. That stays true whichever lines the commit moves to.
 func (s *session) noteContent(ctx context.Context, id, commit object.ID) {
-	s.leaveNote(ctx, cache.Entry{Key: s.contentKey(id), Member: string(object.SHA1.Bytes(&commit))})
+	s.leaveNote(ctx, cache.Entry{Key: s.contentKey(id), Member: commit.Key()})
 }
 
 // commitsWith returns the commits that are noted as having a tree or a blob.
 func (s *session) commitsWith(ctx context.Context, id object.ID) (commits []object.ID, _ error) {
 	for _, note := range s.fetcher.store.Cache.Get(ctx, s.contentKey(id))[0] {
-		commits = append(commits, object.SHA1.ID([]byte(note.Member)))
+		commits = append(commits, id.Format().ID([]byte(note.Member)))
 	}
 	return commits, nil
 }

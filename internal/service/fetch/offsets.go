@@ -35,7 +35,7 @@ func needsOffsets(args *protocol.FetchRequest) bool {
 
 // newPlan returns an empty plan, which numbers its entries if the client needs offsets.
 func (s *session) newPlan(method string) *plan {
-	p := &plan{method: method}
+	p := &plan{method: method, format: object.FormatOf(s.Args.Wants...)}
 	fetchesBasesLazily := s.thin && s.Args.Filter != "" && len(s.haves)+len(s.Args.Shallows) > 0
 	if s.offsets || fetchesBasesLazily {
 		p.numbers = map[object.ID]uint32{}
@@ -71,6 +71,7 @@ func (p *plan) dropNumbers() (keptBytes int) {
 
 // offsetWriter passes entries on, and rewrites the header of each delta whose base is an earlier entry.
 type offsetWriter struct {
+	format  object.Format
 	out     io.Writer
 	links   *wire.Reader
 	written int64
@@ -108,7 +109,7 @@ func (w *offsetWriter) Write(p []byte) (int, error) {
 	}
 	earlier := len(w.header)
 	w.header = append(w.header, p[:min(len(p), packfile.MaxHeaderBytes-earlier)]...)
-	header, length, err := packfile.ParseHeader(w.header)
+	header, length, err := packfile.ParseHeader(w.format, w.header)
 	if err != nil && len(w.header) < packfile.MaxHeaderBytes {
 		return len(p), nil // The rest of it is in the next block.
 	}

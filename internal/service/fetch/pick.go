@@ -226,7 +226,7 @@ func (p *picker) pushAdded(ctx context.Context, scope objectdb.Scope, stored obj
 	if err != nil {
 		return err
 	}
-	return object.Added(tree, oldTrees, func(e object.TreeEntry, oldEntries []object.TreeEntry) error {
+	return stored.ID.Format().Added(tree, oldTrees, func(e object.TreeEntry, oldEntries []object.TreeEntry) error {
 		if e.Mode.Type() == object.TypeCommit {
 			return nil // a submodule
 		}

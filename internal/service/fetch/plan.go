@@ -27,6 +27,7 @@ var (
 
 // plan is a pack, as the list of where its bytes will come from.
 type plan struct {
+	format object.Format
 	// method labels the metrics.
 	method               string
 	objects, copiedBytes int64
@@ -87,11 +88,11 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	if p.objects > math.MaxUint32 {
 		return errTooLarge
 	}
-	out := packfile.NewWriter(w, uint32(p.objects))
+	out := packfile.NewWriter(p.format, w, uint32(p.objects))
 	s := sender{out: out, prefetcher: prefetcher{encoder: encoder}}
 	defer s.prefetcher.stop()
 	if p.links != nil {
-		s.offsets = &offsetWriter{out: out, links: wire.NewReader(p.links), starts: make([]int64, 0, p.objects)}
+		s.offsets = &offsetWriter{format: p.format, out: out, links: wire.NewReader(p.links), starts: make([]int64, 0, p.objects)}
 		s.out = s.offsets
 	}
 	s.sequential = p.copiedBytes > sequentialBytes

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -127,8 +126,8 @@ func (s *spill) write(pieces []piece) error {
 				w.Uint(uint64(span.After))
 				w.Uint(uint64(span.Last))
 			}
-			w.Fixed(object.SHA1.Bytes(&p.encode.id))
-			w.Fixed(object.SHA1.Bytes(&p.encode.base))
+			w.Fixed(p.encode.id[:])
+			w.Fixed(p.encode.base[:])
 		}
 		if _, err := s.file.Write(w); err != nil {
 			return err
@@ -154,8 +153,8 @@ func (s *spill) read(offset int64, size int) ([]piece, error) {
 			on := s.lines.values[r.Uint()]
 			e.scope[i] = objectdb.Span{Line: on, After: line.Position(r.Uint()), Last: line.Position(r.Uint())}
 		}
-		r.Fixed(object.SHA1.Bytes(&e.id))
-		r.Fixed(object.SHA1.Bytes(&e.base))
+		r.Fixed(e.id[:])
+		r.Fixed(e.base[:])
 		batch = append(batch, piece{encode: e})
 	}
 	return batch, r.Done()

@@ -38,7 +38,8 @@ const (
 // the whole. Later packs change too often to be worth caching.
 var minBulkPackBytes, bulkShare = limit.Of[int64](1<<20, 4<<10), int64(32)
 
-type checksum = [sha1.Size]byte
+// A pack's checksum has the form of its ids.
+type checksum = object.ID
 
 // offerBulk takes the old part of a clone out of the gap, if the client asked to download packs, and
 // returns the line that tells it where. Git indexes the rest first, so that must not lean on the bulk.
@@ -133,7 +134,7 @@ func attributesIn(ctx context.Context, tree objectdb.Entry) (files []object.ID, 
 		return nil, err
 	}
 	defer budget.Release(ctx, len(data))
-	err = object.Added(data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+	err = tree.ID.Format().Added(data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 		if e.IsGitattributes() {
 			files = append(files, e.ID)
 		}
@@ -152,7 +153,7 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 	}
 	source := f.signer().link(grant{bulk: b}) // It has expired, and so opens nothing.
 	// A copy goes when its source's line does, so two lines that have the same bytes must not share one.
-	hash := sha1.Sum(slices.Concat(b.line.ID[:], b.checksum[:]))
+	hash := sha1.Sum(slices.Concat(b.line.ID[:], []byte(b.checksum.Key())))
 	link := f.mirror.Link(ctx, s.Repo.ID, hash[:], source, min(life, 2*linkWindow), func(ctx context.Context) (io.Reader, error) {
 		return b.open(ctx, f.store.Packs)
 	})
@@ -213,18 +214,19 @@ func (f *Fetcher) checksumOf(ctx context.Context, b bulk) (checksum, bool) {
 // learnChecksum shares its result through the cache, so that as a rule one gateway does the reading.
 func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 	key := cache.Key{Kind: cache.KindChecksum, Repo: b.packs[0].Name.Repo, Name: b.name()}
-	if entries := f.store.Cache.Get(ctx, key)[0]; len(entries) > 0 && len(entries[0].Value) == sha1.Size {
-		return checksum(entries[0].Value), nil
+	var known checksum
+	if entries := f.store.Cache.Get(ctx, key)[0]; len(entries) > 0 && known.UnmarshalBinary(entries[0].Value) == nil {
+		return known, nil
 	}
 	content, err := b.open(ctx, f.store.Packs)
 	if err != nil {
 		return checksum{}, err
 	}
-	hash := sha1.New()
-	if err := content.copy(hash, 0, content.size-sha1.Size); err != nil {
+	hash := content.format.NewChecksum()
+	if err := content.copy(hash, 0, content.size-int64(hash.Size())); err != nil {
 		return checksum{}, err
 	}
 	sum := hash.Sum(nil)
 	f.store.Cache.Put(ctx, cache.Entry{Key: key, Value: sum})
-	return checksum(sum), nil
+	return content.format.ID(sum), nil
 }

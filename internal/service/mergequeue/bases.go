@@ -117,7 +117,7 @@ func (r *replay) merge(ctx context.Context, ids []object.ID, crossings int) (tre
 	var sides []object.ID
 	var key []byte
 	for _, next := range commits {
-		sides, key = append(sides, next.id), object.SHA1.Append(key, next.id)
+		sides, key = append(sides, next.id), next.id.Format().Append(key, next.id)
 		if len(sides) == 1 {
 			tree = r.bareTree(next)
 		} else if known, ok := r.merged[string(key)]; ok {

@@ -54,7 +54,7 @@ func (c checkout) tree(git *pushtest.Client) object.ID {
 	slices.SortFunc(entries, object.CompareEntries)
 	data, links := []byte{}, []object.ID{}
 	for _, e := range entries {
-		data, links = object.AppendEntry(data, e), append(links, e.ID)
+		data, links = object.SHA1.AppendEntry(data, e), append(links, e.ID)
 	}
 	return git.Add(object.TypeTree, data, links...)
 }

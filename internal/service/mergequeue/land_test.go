@@ -379,7 +379,7 @@ func TestAChangeWhoseBaseIsForcedAwayWhileItWaitsIsToldSo(t *testing.T) {
 	blob := func(text string) object.ID { return s.git.Add(object.TypeBlob, []byte(text)) }
 	entries := packfile.AppendDelta(nil, blob(pushtest.Text(1)), packfile.Diff([]byte(pushtest.Text(1)), []byte(pushtest.Text(1)+"more")))
 	var thin bytes.Buffer
-	w := packfile.NewWriter(&thin, 1)
+	w := packfile.NewWriter(object.SHA1, &thin, 1)
 	w.Write(entries)
 	w.Close()
 

@@ -22,14 +22,14 @@ func (c *change) fields(m *message.Codec) {
 	message.Text(m, 7, &c.caller.User)
 	message.Bool(m, 8, &c.large)
 	message.Int(m, 9, &c.revision)
-	message.Fixed(m, 10, object.SHA1.Bytes(&c.tip))
-	message.List(m, 11, &c.commits, func(id *object.ID, m *message.Codec) { message.Fixed(m, 1, object.SHA1.Bytes(id)) })
+	message.ID(m, 10, &c.tip)
+	message.IDs(m, 11, &c.commits)
 	message.Bytes(m, 12, &c.pack)
 	message.Int(m, 13, &c.issued)
 	message.Bool(m, 14, &c.limited)
 	message.Int(m, 15, &c.repo.ID)
 	message.Text(m, 16, &c.minted)
-	message.Fixed(m, 17, object.SHA1.Bytes(&c.onto))
+	message.ID(m, 17, &c.onto)
 	message.Text(m, 18, &c.options)
 	message.Text(m, 19, &c.signer.Issuer)
 	message.Text(m, 20, &c.signer.Thumbprint)
@@ -96,8 +96,8 @@ type landReply struct {
 }
 
 func (r *landReply) fields(c *message.Codec) {
-	message.Fixed(c, 1, object.SHA1.Bytes(&r.old))
-	message.Fixed(c, 2, object.SHA1.Bytes(&r.new))
+	message.ID(c, 1, &r.old)
+	message.ID(c, 2, &r.new)
 	message.Int(c, 3, &r.outcome)
 	message.Text(c, 4, &r.reason)
 	message.Text(c, 5, &r.text)

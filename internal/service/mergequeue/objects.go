@@ -26,6 +26,7 @@ var minKnownBytes = limit.Of(64<<10, 64)
 // objects is what a branch holds and, in memory on top of that, what some changes brought and what their
 // merges made. It is a merge.Objects, and charges all that it does to the budget in the context.
 type objects struct {
+	format     object.Format
 	reader     *objectdb.Reader
 	stored     objectdb.Scope
 	packs      []*packfile.Received
@@ -75,7 +76,7 @@ func (o *objects) receive(ctx context.Context, thin []byte) error {
 	}
 	limits := packfile.DefaultLimits
 	o.payer.ctx, limits.Meter = ctx, &o.payer
-	received, err := packfile.Receive(bytes.NewReader(thin), limits, o.scratchDir)
+	received, err := packfile.Receive(o.format, bytes.NewReader(thin), limits, o.scratchDir)
 	if err != nil {
 		return err
 	}
@@ -176,7 +177,7 @@ func (o *objects) Write(ctx context.Context, t object.Type, data []byte, previou
 	if err := budget.Work(ctx, writeBytes+writeRatio*len(data)); err != nil {
 		return object.ID{}, err
 	}
-	id, err := object.Hash(t, data)
+	id, err := o.format.Hash(t, data)
 	if _, dup := o.made[id]; dup || err != nil {
 		return id, err
 	}
@@ -222,7 +223,7 @@ func (o *objects) pack() ([]byte, error) {
 		count += p.Len()
 	}
 	var out bytes.Buffer
-	w := packfile.NewWriter(&out, uint32(count))
+	w := packfile.NewWriter(o.format, &out, uint32(count))
 	for _, p := range o.packs {
 		for e := range p.All() {
 			if err := p.WriteEntry(w, e); err != nil {

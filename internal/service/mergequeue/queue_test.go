@@ -143,7 +143,7 @@ func (s *site) nested(depth int, content string, parent object.ID) object.ID {
 	folder := func(names ...string) {
 		var data []byte
 		for _, name := range names {
-			data = object.AppendEntry(data, object.TreeEntry{Mode: object.ModeTree, Name: []byte(name), ID: tree})
+			data = object.SHA1.AppendEntry(data, object.TreeEntry{Mode: object.ModeTree, Name: []byte(name), ID: tree})
 		}
 		tree = s.git.Add(object.TypeTree, data, tree)
 	}
@@ -250,7 +250,7 @@ func TestAnOversizedTreeFailsNoOtherChange(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
 	blob, wide := s.git.Add(object.TypeBlob, []byte("0")), []byte(nil)
 	for i := 0; len(wide) <= 33<<20; i++ {
-		wide = object.AppendEntry(wide, object.TreeEntry{Mode: object.ModeFile, Name: fmt.Appendf(nil, "%0250d", i), ID: blob})
+		wide = object.SHA1.AppendEntry(wide, object.TreeEntry{Mode: object.ModeFile, Name: fmt.Appendf(nil, "%0250d", i), ID: blob})
 	}
 	oversized := s.git.CommitTree(s.git.Add(object.TypeTree, wide, blob), s.first)
 	if results := s.together(s.request(oversized), s.request(s.git.Commit(files{"b": "1"}, s.first))); results[1].Err != nil {

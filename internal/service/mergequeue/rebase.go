@@ -52,6 +52,7 @@ type landing struct {
 // add stacks a change on the batch, and returns the tips before and after. If it returns an error, or equal
 // tips, it has changed nothing of the batch but its objects.
 func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, err error) {
+	b.format = c.tip.Format() // The branch may have no tip to tell it.
 	if err := b.receive(ctx, c.pack); err != nil {
 		return before, after, err
 	}

@@ -119,7 +119,7 @@ func (s *site) cloneOfTrunk() []byte {
 	for at := range scope[0].Last {
 		root, _ := scope[0].Line.Root(ctx, at+1)
 		add(object.TypeCommit, root.ID)
-		_ = object.Added(add(object.TypeTree, root.Tree), nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+		_ = object.SHA1.Added(add(object.TypeTree, root.Tree), nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 			add(object.TypeBlob, e.ID)
 			return nil
 		})

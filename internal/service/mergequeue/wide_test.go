@@ -15,7 +15,7 @@ func TestLandingsInAWideFolderLeaveItsLastVersionAtHand(t *testing.T) {
 	s := newSite(t, files{"a": "a"})
 	blob := s.git.Add(object.TypeBlob, []byte("0"))
 	entry := func(i int) []byte {
-		return object.AppendEntry(nil, object.TreeEntry{Mode: object.ModeFile, Name: fmt.Appendf(nil, "%0250d", i), ID: blob})
+		return object.SHA1.AppendEntry(nil, object.TreeEntry{Mode: object.ModeFile, Name: fmt.Appendf(nil, "%0250d", i), ID: blob})
 	}
 	var wide []byte
 	for i := 100; int64(len(wide)) <= objectdb.MaxCachedObjectBytes; i++ {

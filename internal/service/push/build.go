@@ -129,7 +129,7 @@ func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *upd
 	// A node that restarts or leaves waits for every pending pack, and to copy from other lines takes a read for each
 	// object. So the pack is begun as late as it can be.
 	b.PendingPack = p.store.RefDB.NewPendingPack(ctx, p.store.Packs, p.Repo.ID, u.Ref).Spread(line.Size(pl.line.Packs))
-	out := pack.NewWriter(b.PendingPack, pl.line.Len(), p.pusher.config.ScratchDir)
+	out := pack.NewWriter(u.New.Format(), b.PendingPack, pl.line.Len(), p.pusher.config.ScratchDir)
 	defer out.Discard()
 	if slices.ContainsFunc(pl.roots, func(n *node) bool { return n.on != nil }) {
 		out.HoldBlobs(maxHeldBlobBytes)

@@ -194,7 +194,7 @@ func (ch *checker) compare(
 		}
 	}
 	var failure error
-	fault := object.Added(trees[0], trees[1:], func(e object.TreeEntry, olds []object.TreeEntry) error {
+	fault := id.Format().Added(trees[0], trees[1:], func(e object.TreeEntry, olds []object.TreeEntry) error {
 		if failure = budget.Work(ctx, len(trees)*entryWorkBytes); failure == nil {
 			failure = visit(e, olds)
 		}
@@ -222,7 +222,7 @@ func (ch *checker) check(ctx context.Context, a *addition, data []byte) error {
 	if !a.sent || !ch.strict {
 		return nil
 	}
-	return ch.unlessStored(ctx, a.id, malformed(a.t, a.id, object.Check(a.t, data)))
+	return ch.unlessStored(ctx, a.id, malformed(a.t, a.id, a.id.Format().Check(a.t, data)))
 }
 
 // held returns what is known of an object that this push has met or that a scope holds.

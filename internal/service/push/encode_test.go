@@ -81,7 +81,7 @@ func TestSmallEditsOfALargeFileCanBePushedTogether(t *testing.T) {
 	file := bytes.Repeat([]byte(noise(1, 4<<10)), 120<<20/(4<<10))
 	version := func(ending string, parents ...object.ID) (commit, tree, blob object.ID) {
 		blob = git.Add(object.TypeBlob, append(file[:len(file):len(file)], ending...))
-		tree = git.Add(object.TypeTree, object.AppendEntry(nil, object.TreeEntry{Mode: object.ModeFile, Name: []byte("data"), ID: blob}), blob)
+		tree = git.Add(object.TypeTree, object.SHA1.AppendEntry(nil, object.TreeEntry{Mode: object.ModeFile, Name: []byte("data"), ID: blob}), blob)
 		return git.CommitTree(tree, parents...), tree, blob
 	}
 	against := func(base, id object.ID) []byte {
@@ -132,7 +132,7 @@ func pushVersions(t *testing.T, c *Cluster, git *Client, typ object.Type, versio
 		if i > 0 {
 			entry = packfile.AppendDelta(nil, ids[i-1], prefixDelta(versions[i-1], data, 1<<10))
 		}
-		top := git.Add(object.TypeTree, object.AppendEntry(nil, object.TreeEntry{Mode: mode, Name: []byte("x"), ID: ids[i]}), ids[i])
+		top := git.Add(object.TypeTree, object.SHA1.AppendEntry(nil, object.TreeEntry{Mode: mode, Name: []byte("x"), ID: ids[i]}), ids[i])
 		tip := git.CommitTree(top, c.Record(Trunk).Tip)
 		if err := tryWithin(t, budget.Push, c, Trunk, tip, packOf(wholeEntry(git, tip), wholeEntry(git, top), entry)); err != nil {
 			t.Fatal(err)
@@ -148,7 +148,7 @@ func halfChanged(git *Client, count, size int) (versions [][]byte) {
 		var data []byte
 		for i := 0; len(data) < size; i++ {
 			name := fmt.Appendf(nil, "%06d-%03d%s", i, version*(2*len(data)/size), strings.Repeat("x", 200))
-			data = object.AppendEntry(data, object.TreeEntry{Mode: object.ModeFile, Name: name, ID: file})
+			data = object.SHA1.AppendEntry(data, object.TreeEntry{Mode: object.ModeFile, Name: name, ID: file})
 		}
 		versions = append(versions, data)
 	}

@@ -36,7 +36,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	}
 	p.reportResent()
 	var framed bytes.Buffer
-	w := packfile.NewWriter(&framed, out.count)
+	w := packfile.NewWriter(p.format, &framed, out.count)
 	_, err = w.Write(out.data)
 	err = errors.Join(err, w.Close())
 	return out.roots, framed.Bytes(), err

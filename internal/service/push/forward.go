@@ -166,8 +166,8 @@ type forwarded struct {
 
 func (r *forwarded) fields(c *message.Codec) {
 	message.Embed(c, 1, r.branch.Fields)
-	message.Fixed(c, 2, object.SHA1.Bytes(&r.old))
-	message.Fixed(c, 3, object.SHA1.Bytes(&r.new))
+	message.ID(c, 2, &r.old)
+	message.ID(c, 3, &r.new)
 	message.Text(c, 4, &r.pusher)
 	message.Text(c, 5, &r.user)
 	message.Text(c, 6, &r.owner.Credential)

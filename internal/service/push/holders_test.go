@@ -155,7 +155,7 @@ func TestAParentThatIsSentAsAThinDeltaIsNotTakenForMissing(t *testing.T) {
 
 	var pack bytes.Buffer
 	whole := append([]object.ID{child}, git.Reachable(tree)...)
-	w := packfile.NewWriter(&pack, uint32(1+len(whole)))
+	w := packfile.NewWriter(object.SHA1, &pack, uint32(1+len(whole)))
 	w.Write(packfile.AppendDelta(nil, shown, packfile.Diff(git.Object(shown).Data, git.Object(parent).Data)))
 	for _, id := range whole {
 		w.Write(packfile.AppendWhole(nil, git.Object(id).Type, git.Object(id).Data))
@@ -194,11 +194,11 @@ func TestABrokenRefEndsNoSearchForASoundOneOfItsPush(t *testing.T) {
 				entries = append(entries, packfile.AppendWhole(nil, git.Object(id).Type, git.Object(id).Data))
 			}
 			if base := []byte(Text(1)); is.thin {
-				id, _ := object.Hash(object.TypeBlob, base)
+				id, _ := object.SHA1.Hash(object.TypeBlob, base)
 				entries = append(entries, packfile.AppendDelta(nil, id, packfile.Diff(base, []byte(text))))
 			}
 			var pack bytes.Buffer
-			w := packfile.NewWriter(&pack, uint32(len(entries)))
+			w := packfile.NewWriter(object.SHA1, &pack, uint32(len(entries)))
 			w.Write(bytes.Join(entries, nil))
 			w.Close()
 			request := c.Request("refs/heads/broken", object.ID{}, broken, pack.Bytes())

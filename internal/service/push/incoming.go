@@ -70,7 +70,7 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	}
 	metered := &meteredPack{ctx, p, sent}
 	limits.Meter = metered
-	received, err := packfile.Receive(metered, limits, p.pusher.config.ScratchDir)
+	received, err := packfile.Receive(p.format, metered, limits, p.pusher.config.ScratchDir)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ import (
 // packOf frames entries as a pack.
 func packOf(entries ...[]byte) []byte {
 	var pack bytes.Buffer
-	w := packfile.NewWriter(&pack, uint32(len(entries)))
+	w := packfile.NewWriter(object.SHA1, &pack, uint32(len(entries)))
 	w.Write(bytes.Join(entries, nil))
 	w.Close()
 	return pack.Bytes()
@@ -103,7 +103,7 @@ func TestOneCredentialLeavesRoomForOthersPacks(t *testing.T) {
 	c, _, first := start(t)
 	c.Pusher.ShareIndexes(500 << 10)
 	var pack bytes.Buffer
-	w := packfile.NewWriter(&pack, objects)
+	w := packfile.NewWriter(object.SHA1, &pack, objects)
 	w.Write(bytes.Repeat(packfile.AppendWhole(nil, object.TypeBlob, nil), objects))
 	w.Close()
 	try := func(credential string, upload io.Reader) error {

@@ -98,7 +98,7 @@ func (pf *prefetcher) object(ctx context.Context, id object.ID, previous []objec
 		pf.made[[2]object.ID{id, previous[0]}] = deltaEntry(previous[0], olds[0], data)
 	}
 	if e.Type == object.TypeTree {
-		_ = object.Added(data, olds, func(child object.TreeEntry, before []object.TreeEntry) error {
+		_ = id.Format().Added(data, olds, func(child object.TreeEntry, before []object.TreeEntry) error {
 			pf.object(ctx, child.ID, idsOf(before), depth+1)
 			return nil
 		})

@@ -113,6 +113,8 @@ func New(store *objectdb.Store, config Config) *Pusher {
 
 // push is a Request on its way.
 type push struct {
+	// format is that of the pack that was sent. A forwarded push may be the first to tell this node of it.
+	format object.Format
 	Request
 	store    *objectdb.Store
 	pusher   *Pusher
@@ -154,7 +156,7 @@ type push struct {
 }
 
 func (s *Pusher) begin(req Request) *push {
-	return &push{Request: req, store: s.store, pusher: s, incoming: &incoming{}}
+	return &push{Request: req, store: s.store, pusher: s, incoming: &incoming{}, format: protocol.FormatOf(req.Commands)}
 }
 
 // isSmallAndSingle reports whether the push is the usual kind: one ref, and at most a pack that is all in memory.

@@ -189,7 +189,7 @@ func TestBadPushesChangeNothing(t *testing.T) {
 	c, git, first := start(t)
 	good := edits(git, first, "src/a", 1)
 	entry := func(mode object.Mode, name string, id object.ID) object.ID {
-		tree := object.AppendEntry(nil, object.TreeEntry{Mode: mode, Name: []byte(name), ID: id})
+		tree := object.SHA1.AppendEntry(nil, object.TreeEntry{Mode: mode, Name: []byte(name), ID: id})
 		return git.CommitTree(git.Add(object.TypeTree, tree, id), first)
 	}
 	storedBlob := git.Add(object.TypeBlob, []byte("c"))

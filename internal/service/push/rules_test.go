@@ -68,7 +68,7 @@ func TestASubmoduleDoesNotVouchForTheBlobThatHasItsID(t *testing.T) {
 	c.Repo.ContentRules = []cluster.ContentRule{smallFiles}
 	large := git.Add(object.TypeBlob, make([]byte, 10_001))
 	as := func(mode object.Mode, parent object.ID, links ...object.ID) object.ID {
-		return git.CommitTree(git.Add(object.TypeTree, object.AppendEntry(nil, object.TreeEntry{Mode: mode, Name: []byte("a"), ID: large}), links...), parent)
+		return git.CommitTree(git.Add(object.TypeTree, object.SHA1.AppendEntry(nil, object.TreeEntry{Mode: mode, Name: []byte("a"), ID: large}), links...), parent)
 	}
 	tip := as(object.ModeFile, as(object.ModeSubmodule, first), large)
 	wantRule(t, c.Try(topic, tip, git.Pack(tip, first)), smallFiles)
@@ -231,7 +231,7 @@ func (w *wideTree) add(entries []object.TreeEntry) object.ID {
 	var data []byte
 	var links []object.ID
 	for _, e := range entries {
-		data, links = object.AppendEntry(data, e), append(links, e.ID)
+		data, links = object.SHA1.AppendEntry(data, e), append(links, e.ID)
 	}
 	return w.git.Add(object.TypeTree, data, links...)
 }

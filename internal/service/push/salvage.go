@@ -27,7 +27,7 @@ import (
 // If something is missing, the error is a *Refusal or wraps line.ErrLost.
 func (s *Pusher) Salvage(ctx context.Context, repo *cluster.Repo, r *refdb.Record, upload io.Reader) error {
 	p := s.begin(Request{Repo: repo, Upload: upload, Import: Import{Lenient: true}})
-	p.salvaging = true
+	p.salvaging, p.format = true, r.Tip.Format()
 	defer p.close()
 	return p.replan(ctx, r, func(reader *objectdb.Reader, r *refdb.Record) error {
 		u := &update{Update: protocol.Update{Ref: r.Ref(), Old: r.Tip, New: r.Tip}, current: r}

@@ -80,7 +80,7 @@ func (d *differ) entries(ctx context.Context, prefix string, id object.ID, befor
 	}
 	defer budget.Release(ctx, len(tree))
 	for i, earlier := range before {
-		pairs, err := d.pairs(ctx, prefix, tree, earlier)
+		pairs, err := d.pairs(ctx, prefix, id.Format(), tree, earlier)
 		if err != nil {
 			return nil, err
 		}
@@ -105,7 +105,7 @@ func (d *differ) entries(ctx context.Context, prefix string, id object.ID, befor
 }
 
 // pairs compares a tree with one other.
-func (d *differ) pairs(ctx context.Context, prefix string, tree []byte, earlier object.ID) (changes []change, failure error) {
+func (d *differ) pairs(ctx context.Context, prefix string, f object.Format, tree []byte, earlier object.ID) (changes []change, failure error) {
 	old, err := d.load(ctx, earlier)
 	if err != nil {
 		return nil, err
@@ -126,14 +126,14 @@ func (d *differ) pairs(ctx context.Context, prefix string, tree []byte, earlier 
 		}
 		return failure
 	}
-	err = object.Added(tree, [][]byte{old}, func(e object.TreeEntry, olds []object.TreeEntry) error {
+	err = f.Added(tree, [][]byte{old}, func(e object.TreeEntry, olds []object.TreeEntry) error {
 		if len(olds) == 0 {
 			return add(e, e.Mode, e.ID, object.ID{})
 		}
 		return add(e, e.Mode, e.ID, olds[0].ID)
 	})
 	if err == nil {
-		err = object.Added(old, [][]byte{tree}, func(e object.TreeEntry, news []object.TreeEntry) error {
+		err = f.Added(old, [][]byte{tree}, func(e object.TreeEntry, news []object.TreeEntry) error {
 			if len(news) > 0 {
 				return nil
 			}

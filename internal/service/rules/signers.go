@@ -107,10 +107,7 @@ func (s *signers) fault(id object.ID, commit []byte) string {
 
 // splitSignature parts a commit from its signature. As in Git, a signature for the other hash function is left out of both.
 func splitSignature(id object.ID, commit []byte) (signed, signature []byte) {
-	header := "gpgsig "
-	if id.Format() == object.SHA256 {
-		header = "gpgsig-sha256 "
-	}
+	header := id.Format().SignatureField()
 	into := &signed
 	for rest := commit; len(rest) > 0; {
 		end := bytes.IndexByte(rest, '\n') + 1

@@ -49,9 +49,15 @@ func encodeEvents(events []event) []byte {
 		w.Fixed(e.id[:])
 		w.Text(e.name)
 		w.Text(e.ref)
+		f, forced := object.FormatOf(e.old, e.new), byte(0)
+		if e.forced {
+			forced = 1
+		}
 		w.Fixed(object.SHA1.Bytes(&e.old))
 		w.Fixed(object.SHA1.Bytes(&e.new))
-		w.Bool(e.forced)
+		w.Byte(f.Mark(forced))
+		w.Fixed(f.Rest(&e.old))
+		w.Fixed(f.Rest(&e.new))
 		w.Text(e.pusher)
 		w.Text(e.options)
 		w.Text(e.detail)
@@ -67,7 +73,10 @@ func decodeEvents(encoded []byte) (events []event, _ error) {
 		e.name, e.ref = in.Text(), in.Text()
 		in.Fixed(object.SHA1.Bytes(&e.old))
 		in.Fixed(object.SHA1.Bytes(&e.new))
-		e.forced, e.pusher, e.options, e.detail = in.Bool(), in.Text(), in.Text(), in.Text()
+		forced, f := object.Unmark(in.Byte())
+		in.Fixed(f.Rest(&e.old))
+		in.Fixed(f.Rest(&e.new))
+		e.forced, e.pusher, e.options, e.detail = forced != 0, in.Text(), in.Text(), in.Text()
 		events = append(events, e)
 	}
 	return events, in.Done()

@@ -55,7 +55,7 @@ func TestOnlyClosedPacksPass(t *testing.T) {
 		{name: "unowned base", want: "a delta needs", entries: append(whole(middle.adds, tip.adds[:3]), delta(aside))},
 	} {
 		var pack bytes.Buffer
-		w := packfile.NewWriter(&pack, uint32(len(c.entries)))
+		w := packfile.NewWriter(object.SHA1, &pack, uint32(len(c.entries)))
 		w.Write(bytes.Join(c.entries, nil))
 		w.Close()
 		extras, err := l.graph.receive(delivery{pack: pack.Bytes(), tip: tip.id, haves: []*commit{root}}, t.TempDir())

@@ -140,7 +140,7 @@ func (g *graph) item(id object.ID) *item {
 }
 
 func (g *graph) put(it *item) object.ID {
-	id, _ := object.Hash(it.typ, it.content()) // nothing here is an attack
+	id, _ := object.SHA1.Hash(it.typ, it.content()) // nothing here is an attack
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.objects[id] == nil {
@@ -244,7 +244,7 @@ func (it *item) entries() (entries []object.TreeEntry) {
 		return nil
 	}
 	for rest := it.head; len(rest) > 0; {
-		e, next, err := object.NextEntry(rest)
+		e, next, err := object.SHA1.NextEntry(rest)
 		if err != nil {
 			break
 		}

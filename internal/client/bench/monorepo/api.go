@@ -57,7 +57,7 @@ func (a *agent) readFile(ctx context.Context, path, id string) error {
 	defer response.Body.Close()
 	var file struct{ Content []byte }
 	err = json.NewDecoder(response.Body).Decode(&file)
-	if got, _ := object.Hash(object.TypeBlob, file.Content); err == nil && got.String() != id {
+	if got, _ := object.SHA1.Hash(object.TypeBlob, file.Content); err == nil && got.String() != id {
 		err = fmt.Errorf("%s: %s, with the content %s and not %s", path, response.Status, got, id)
 	}
 	return err

@@ -42,7 +42,7 @@ func (r Root) Merge(others []Root, change Change, pack *Pack) Root {
 	var assets []object.TreeEntry
 	var heads []object.ID
 	for _, other := range others {
-		asset, _, _ := object.NextEntry(other.tree)
+		asset, _, _ := object.SHA1.NextEntry(other.tree)
 		assets, heads = append(assets, asset), append(heads, other.Head)
 	}
 	return r.commit(assets, heads, change, pack)
@@ -65,8 +65,8 @@ func (r Root) commit(assets []object.TreeEntry, merged []object.ID, change Chang
 func withoutPrefix(tree, prefix []byte) (kept []byte) {
 	for len(tree) > 0 {
 		var e object.TreeEntry
-		if e, tree, _ = object.NextEntry(tree); !bytes.HasPrefix(e.Name, prefix) {
-			kept = object.AppendEntry(kept, e)
+		if e, tree, _ = object.SHA1.NextEntry(tree); !bytes.HasPrefix(e.Name, prefix) {
+			kept = object.SHA1.AppendEntry(kept, e)
 		}
 	}
 	return kept

@@ -78,7 +78,7 @@ func Checkout(find Finder, commit object.ID, seed uint64) (Work, error) {
 func choose(random *rand.Rand, tree []byte, mode object.Mode) (chosen object.TreeEntry) {
 	for seen := 0; len(tree) > 0; {
 		var e object.TreeEntry
-		if e, tree, _ = object.NextEntry(tree); e.Mode == mode && !e.IsGitmodules() {
+		if e, tree, _ = object.SHA1.NextEntry(tree); e.Mode == mode && !e.IsGitmodules() {
 			seen++
 			if random.IntN(seen) == 0 {
 				chosen = e
@@ -170,7 +170,7 @@ func withEntries(tree []byte, entries []object.TreeEntry) []byte {
 	out := make([]byte, 0, len(tree)+64*len(entries))
 	for _, e := range entries {
 		for len(tree) > 0 {
-			old, rest, _ := object.NextEntry(tree)
+			old, rest, _ := object.SHA1.NextEntry(tree)
 			order := object.CompareEntries(old, e)
 			if order > 0 {
 				break
@@ -180,7 +180,7 @@ func withEntries(tree []byte, entries []object.TreeEntry) []byte {
 			}
 			tree = rest
 		}
-		out = object.AppendEntry(out, e)
+		out = object.SHA1.AppendEntry(out, e)
 	}
 	return append(out, tree...)
 }

@@ -132,7 +132,7 @@ func BenchmarkReceive(b *testing.B) {
 		sealed[i] = packs[i].Seal()
 	}
 	for i := 0; b.Loop(); i++ {
-		p, err := packfile.Receive(bytes.NewReader(sealed[i%len(sealed)]), packfile.DefaultLimits, "")
+		p, err := packfile.Receive(object.SHA1, bytes.NewReader(sealed[i%len(sealed)]), packfile.DefaultLimits, "")
 		if err != nil || p.Close() != nil {
 			b.Fatal(err)
 		}

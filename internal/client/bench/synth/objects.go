@@ -39,7 +39,7 @@ func (o Objects) Or(elsewhere Finder) Finder {
 // Unpack decodes a pack as a strict client would, which has the objects that find knows.
 func Unpack(pack []byte, find Finder) (Objects, error) {
 	ctx := context.Background() // nothing here waits
-	received, err := packfile.Receive(bytes.NewReader(pack), packfile.DefaultLimits, os.TempDir())
+	received, err := packfile.Receive(object.SHA1, bytes.NewReader(pack), packfile.DefaultLimits, os.TempDir())
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func (o Objects) addTree(added *[]object.ID, tree, old object.ID) error {
 		return fmt.Errorf("tree %s is missing", tree)
 	}
 	*added = append(*added, tree)
-	return object.Added(o[tree].Data, [][]byte{o[old].Data}, func(e object.TreeEntry, olds []object.TreeEntry) error {
+	return object.SHA1.Added(o[tree].Data, [][]byte{o[old].Data}, func(e object.TreeEntry, olds []object.TreeEntry) error {
 		switch e.Mode.Type() {
 		case object.TypeTree:
 			if len(olds) == 0 {

@@ -40,7 +40,7 @@ func (c *Client) Add(t object.Type, data []byte, links ...object.ID) object.ID {
 }
 
 func (c *Client) add(o Object) object.ID {
-	id, _ := object.Hash(o.Type, o.Data) // tests make no collisions
+	id, _ := object.SHA1.Hash(o.Type, o.Data) // tests make no collisions
 	if _, ok := c.objects[id]; !ok {
 		c.objects[id] = o
 	}
@@ -104,7 +104,7 @@ func (c *Client) tree(path string, files Files) object.ID {
 	slices.SortFunc(entries, object.CompareEntries)
 	tree := Object{Type: object.TypeTree, path: path}
 	for _, e := range entries {
-		tree.Data, tree.links = object.AppendEntry(tree.Data, e), append(tree.links, e.ID)
+		tree.Data, tree.links = object.SHA1.AppendEntry(tree.Data, e), append(tree.links, e.ID)
 	}
 	return c.add(tree)
 }
@@ -147,7 +147,7 @@ func (c *Client) PackOf(ids ...object.ID) []byte { return c.pack(ids, map[string
 
 func (c *Client) pack(ids []object.ID, bases map[string]object.ID) []byte {
 	var out bytes.Buffer
-	w := packfile.NewWriter(&out, uint32(len(ids)))
+	w := packfile.NewWriter(object.SHA1, &out, uint32(len(ids)))
 	for _, id := range ids {
 		o := c.objects[id]
 		entry := packfile.AppendWhole(nil, o.Type, o.Data)
