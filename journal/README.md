@@ -19,7 +19,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 | wait for an operator after some power cuts? | [start-up-gate](start-up-gate.md), then [waiting-for-an-operator](waiting-for-an-operator.md) |
 | test each queued change twice? | [checked-queue](checked-queue.md) |
 | give up some undo when disks fill? | [making-room](making-room.md) |
-| not get faster in proportion to its machines? | [whole-target](whole-target.md), [scaling-out](scaling-out.md) |
+| not get faster in proportion to its machines? | [where-the-time-goes](where-the-time-goes.md), [whole-target](whole-target.md), [scaling-out](scaling-out.md) |
 
 ## The data model
 
@@ -193,6 +193,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [counting-trips](counting-trips.md): Counting round trips on one machine.
 - [one-machine](one-machine.md): Where a push's CPU goes on one machine.
 - [whole-target](whole-target.md): The whole target on 24 small machines, and two feedback loops that only they showed.
+- [where-the-time-goes](where-the-time-goes.md): The whole target on 24 machines, beside the limit: what they spend their time on, and why the slowest are slow.
 - [full-size](full-size.md): Does it hold 600 GB?
 - [cheap-requests](cheap-requests.md): What a request costs outside storage, by HTTP, HTTPS and SSH, and what idle nodes cost.
 - [wake-ups](wake-ups.md): Why a half-busy cluster spends more CPU on each push.
