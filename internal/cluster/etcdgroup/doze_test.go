@@ -51,7 +51,7 @@ func TestAnIdleGroupSendsFewHeartbeatsAndNoFollowerMissesThem(t *testing.T) {
 }
 
 func TestEtcdsNeedlessLoopsAreSlowedDown(t *testing.T) {
-	if !loopsFound {
+	if !loopFound {
 		t.Error("this etcd has other names for their periods")
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -42,12 +42,11 @@ const (
 // engine is one run of etcd, from a rejoin to its stop. Other packages see it as a Server.
 type engine struct {
 	*etcdserver.EtcdServer
-	raft   raft.Node
-	sender *sender
-	peers  http.Handler
-	// posts carries the messages that go by no stream.
-	posts  *http.Transport
-	public *Server
+	raft      raft.Node
+	sender    *sender
+	peers     http.Handler
+	transport *transport
+	public    *Server
 	// unfit is set while the node could not do a leader's work.
 	unfit atomic.Bool
 	// building is set by Server.SetBuilding.
@@ -123,8 +122,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	e.public = &Server{e: e, host: m.host, onTrust: how.onTrust || how.alone}
 	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits), m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
-	e.interceptMessages(m.host.creds, how, m.interrupt)
-	e.sender.distrusted = &m.distrusted
+	e.interceptMessages(m, how)
 	e.interceptWrites()
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))
@@ -170,7 +168,7 @@ func (m *Member) engineConfig(ctx context.Context, how startOptions) (config.Ser
 		InitialClusterToken: Name(m.group),
 		NewCluster:          how.found,
 		ForceNewCluster:     how.alone,
-		PeerTLSInfo: transport.TLSInfo{
+		PeerTLSInfo: etcdtransport.TLSInfo{
 			CertFile: m.host.certs.Cert, KeyFile: m.host.certs.Key, TrustedCAFile: m.host.certs.CA,
 			ServerName: serverName(m.group), MinVersion: tls.VersionTLS13,
 		},
@@ -203,7 +201,6 @@ func (e *engine) stop() {
 	e.stopping.Store(true)
 	e.inUse.Lock()
 	e.HardStop()
-	e.posts.CloseIdleConnections()
 	e.stopClock()
 	e.keeper.await(0)
 }

@@ -80,11 +80,19 @@ func (m *Member) Position() (voters int, last uint64) {
 	return 0, 0
 }
 
+// CutCalls keeps a running member's node from making any call, and ends its links. Raft's messages go on, by new ones.
+func (m *Member) CutCalls() (closeLinks func()) {
+	t, links := m.engine.Load().transport, rpc.NewClient(m.host.creds, m.host.addr, m.host.server)
+	t.change(func() { t.client = links })
+	m.host.client.Close()
+	return links.Close
+}
+
 // Deafen keeps the other members' Raft messages from a running member, until it stops.
 func (m *Member) Deafen() { m.engine.Load().sender.Pause() }
 
 // SendNoEntryAfter has a running member keep the rest of its log from the others, until it stops. No change of membership
-// may be under way, and InternalsForTest no longer works.
+// may be under way.
 func (m *Member) SendNoEntryAfter(last uint64) {
 	c := m.engine.Load().sender
 	c.mu.Lock()
@@ -274,8 +282,8 @@ func (m *Member) KnowsVersion() bool {
 }
 
 // AnswerAsPeer has a server answer what etcd asks of another member.
-func AnswerAsPeer(server *rpc.Server, creds *rpc.Credentials, addr string, handler http.HandlerFunc) (stop func()) {
-	return servePeers(server, creds, addr, func(string) http.Handler { return handler }).close
+func AnswerAsPeer(server *rpc.Server, addr string, handler http.HandlerFunc) (stop func()) {
+	return servePeers(server, addr, func(string) http.Handler { return handler }).close
 }
 
 // DelayCopies keeps etcd from putting a copy in place until release is called.

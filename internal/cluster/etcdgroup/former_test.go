@@ -9,20 +9,11 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 )
-
-// link pauses or resumes one member's traffic with another. etcd's CutPeer panics if a member that once
-// joined is stopped while it is cut.
-func link(from, to etcdgroup.Internals, do func(rafthttp.Pausable)) {
-	if peer, ok := from.Transport.Get(to.MemberID()).(rafthttp.Pausable); ok {
-		do(peer)
-	}
-}
 
 // The largest minority is cut off, and one of it is replaced without knowing. Then B loses its disk, is
 // admitted, and hears only from that minority. With B's vote they would be a quorum of the old membership.
@@ -40,22 +31,22 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 				n := s.Nodes[(b+1+i)%size]
 				if i < size/2 {
 					stale = append(stale, n.Member.Server().InternalsForTest())
-					n.Client.Close()
+					t.Cleanup(n.Member.CutCalls())
 				} else {
 					current = append(current, n.Member.Server().InternalsForTest())
 				}
 			}
 			for _, outside := range stale {
 				for _, inside := range current {
-					link(inside, outside, rafthttp.Pausable.Pause)
-					outside.Transport.RemovePeer(inside.MemberID())
+					inside.Transport.CutPeer(outside.MemberID())
+					outside.Transport.CutPeer(inside.MemberID())
 				}
 			}
 			d := s.Replace((b + 1) % size)
 			s.AwaitServing(d)
 			current = append(current, s.etcd(d))
 			for _, outside := range stale {
-				link(current[len(current)-1], outside, rafthttp.Pausable.Pause)
+				current[len(current)-1].Transport.CutPeer(outside.MemberID())
 			}
 			grouptest.Await(t, "the replacement", func() bool {
 				return !slices.ContainsFunc(current, func(server etcdgroup.Internals) bool {
@@ -69,7 +60,7 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 			s.wipe(b)
 			current = slices.DeleteFunc(current, func(server etcdgroup.Internals) bool { return server == wiped })
 			for _, inside := range current {
-				link(inside, wiped, rafthttp.Pausable.Pause)
+				inside.Transport.CutPeer(wiped.MemberID())
 			}
 			s.Launch(b)
 			grouptest.Await(t, "the admission", func() bool {
@@ -79,7 +70,7 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 				t.Errorf("the others would prefer any former member's membership to B's, %+v", known)
 			}
 			for _, outside := range stale {
-				outside.Transport.AddPeer(wiped.MemberID(), []string{"https://" + s.Nodes[b].Addr})
+				outside.Transport.MendPeer(wiped.MemberID())
 			}
 			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 				for _, outside := range stale {
@@ -89,7 +80,7 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 				}
 			}
 			for _, inside := range current {
-				link(inside, wiped, rafthttp.Pausable.Resume)
+				inside.Transport.MendPeer(wiped.MemberID())
 			}
 			s.check(b)
 		})

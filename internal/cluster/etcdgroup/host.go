@@ -72,7 +72,8 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 		DiskFailed: func() bool { return false },
 		members:    map[Group]*Member{}, called: map[Group]map[string]time.Time{},
 	}
-	h.peers = servePeers(server, creds, addr, h.peerHandler)
+	h.peers = servePeers(server, addr, h.peerHandler)
+	server.Receive(methodRaft, h.receiveRaft)
 	server.HandleInline(methodGreet, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 	var open context.Context
 	open, h.shut = context.WithCancel(context.Background())

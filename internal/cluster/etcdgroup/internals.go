@@ -13,10 +13,10 @@ package etcdgroup
 //	internals_digest.go     summing up a database in one sequential read
 //	internals_log.go        reading and editing a stopped member's log
 //	internals_database.go   inspecting a stopped member's database
-//	internals_copy.go       receiving a copy of the leader's database
+//	internals_copy.go       sending and receiving a copy of the leader's database
 //	internals_checksum.go   checksums beneath etcd's store
 //	internals_room.go       writes that find the disk full
-//	internals_idle.go       loops that serve nothing here
+//	internals_idle.go       a loop that serves nothing here
 //	internals_join.go       joining without asking every member
 //	internals_start.go      a start that fails
 //	internals_map_linux.go  how a database is mapped
@@ -27,6 +27,7 @@ import (
 	"reflect"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3"
@@ -41,7 +42,6 @@ var (
 	raftLogOf   = raftField[*raft.MemoryStorage]("raftStorage")
 	transportOf = raftField[rafthttp.Transporter]("transport")
 	tickerOf    = raftField[*time.Ticker]("ticker")
-	streamsOf   = field[rafthttp.Transport, http.RoundTripper]("streamRt")
 	postsOf     = field[rafthttp.Transport, http.RoundTripper]("pipelineRt")
 )
 
@@ -105,10 +105,17 @@ func (e *engine) terms(last entryID) (Terms, entryID) {
 type Internals struct {
 	*etcdserver.EtcdServer
 	Raft      raft.Node
-	Transport *rafthttp.Transport
+	Transport Cuttable
+}
+
+// Cuttable drops a member's Raft messages, in and out: all of them, or those of one peer.
+type Cuttable interface {
+	rafthttp.Pausable
+	CutPeer(types.ID)
+	MendPeer(types.ID)
 }
 
 // InternalsForTest returns what is behind a Server.
 func (s *Server) InternalsForTest() Internals {
-	return Internals{s.e.EtcdServer, s.e.raft, s.e.sender.Transporter.(*rafthttp.Transport)}
+	return Internals{s.e.EtcdServer, s.e.raft, s.e.transport}
 }

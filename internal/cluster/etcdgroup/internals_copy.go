@@ -1,21 +1,32 @@
 package etcdgroup
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 // Copies of the leader's database, which Raft calls snapshots.
 //
-// etcd would load one without reading it first. This assumes where etcd stores a copy, and under what name.
+// etcd would load one without reading it first. This assumes where etcd stores a copy, and under what name, and how it
+// expects one to be posted.
 
 // finishCopy puts in place a copy from the leader that the log has accepted. etcd renames it over the
 // database without syncing the folder, and stamps the old database with the copy's index as it closes
@@ -85,4 +96,48 @@ func (e *engine) offerCopy(path string, index uint64, tellRaft func() error) err
 		}
 	}
 	return errors.Join(err, os.RemoveAll(offered))
+}
+
+// SendSnapshot implements rafthttp.Transporter. A copy may have gigabytes, so it is streamed over a connection of its own.
+func (t *transport) SendSnapshot(m *snap.Message) {
+	t.mu.Lock()
+	p, client := t.peers[m.GetTo()], t.client
+	t.mu.Unlock()
+	go func() {
+		err, outcome := errNotRunning, raft.SnapshotFinish
+		if p != nil {
+			err = t.postCopy(client, p, m)
+		}
+		if err != nil {
+			t.Raft.ReportUnreachable(m.GetTo())
+			outcome = raft.SnapshotFailure
+		}
+		t.Raft.ReportSnapshot(m.GetTo(), outcome)
+		m.CloseWithError(err)
+	}()
+}
+
+func (t *transport) postCopy(client *rpc.Client, to *raftPeer, m *snap.Message) error {
+	// HTTP carries no counts, so the two exchange theirs first (witness.go).
+	if err := client.Deliver(to.open, to.addr, methodRaft); err != nil {
+		return err
+	}
+	head, _ := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(nil, uint64(proto.Size(m.Message))), m.Message)
+	body := io.MultiReader(bytes.NewReader(head), m.ReadCloser)
+	request, err := http.NewRequestWithContext(to.open, http.MethodPost, peerURL(to.addr)+rafthttp.RaftSnapshotPrefix, body)
+	if err != nil {
+		return err
+	}
+	request.Close, request.Header = true, http.Header{
+		"X-Etcd-Cluster-Id": {t.ClusterID.String()}, "X-Server-Version": {version.Version}, "X-Min-Cluster-Version": {version.MinClusterVersion},
+	}
+	response, err := (*postsOf(t.Transport)).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	response.Body.Close()
+	if response.StatusCode != http.StatusNoContent {
+		return errors.New(response.Status)
+	}
+	return nil
 }

@@ -2,100 +2,66 @@ package etcdgroup
 
 import (
 	"context"
-	"net"
-	"net/http"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/internal/support/acks"
 )
 
 // Raft's messages.
 //
-// etcd has no hook for them, so its transport is wrapped in both directions. This assumes that every vote and
-// acknowledgement passes through Send, and every incoming message through Process. It also assumes that a
-// message's commit index may be lowered, since Raft never moves its own back.
+// etcd has no hook for them, so its transport is replaced, and ours is guarded in both directions. This assumes that every vote
+// and acknowledgement passes through Send. It also assumes that a message's commit index may be lowered, since Raft never
+// moves its own back.
 //
-// etcd starts its transport before it can be wrapped. Messages come in by the peer handler, which is not served until
-// then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
-//
-// witness.go assumes that a message leaves by a stream or by the transport's other RoundTripper, and in no third way.
+// etcd starts its transport before it can be stopped. That one hears nothing meanwhile, since no member grants it a stream.
 
 // interceptMessages must be called before the server starts.
-func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, interrupt func(error)) {
-	server, mark := e.EtcdServer, how.mark
-	slot := transportOf(server)
-	transport := (*slot).(*rafthttp.Transport)
-	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt, keeper: e.keeper, commits: e.commits, mayTake: e.mayTake}
+func (e *engine) interceptMessages(m *Member, how startOptions) {
+	server, slot := e.EtcdServer, transportOf(e.EtcdServer)
+	stopped := (*slot).(*rafthttp.Transport)
+	stopped.Stop()
+	guard := &staleAckGuard{
+		Raft: stepper{server, e}, mark: how.mark, interrupt: m.interrupt, keeper: e.keeper, commits: e.commits, mayTake: e.mayTake,
+	}
 	if how.admitted {
-		guard.admittedIn = mark.Term
+		guard.admittedIn = how.mark.Term
 	}
 	guard.changed, _ = (*raftLogOf(server)).LastIndex() // It never fails.
-	e.sender = &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
-	e.sender.keeper, e.sender.dozer, e.sender.creds = e.keeper, e.dozer, creds
-	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
-	transport.RemoveAllPeers()
-	transport.Raft = &copyGuard{Raft: guard, e: e, guard: guard}
-	transport.Snapshotter = snap.New(e.Cfg.Logger, arrivals(e.Cfg.DataDir))
-	*streamsOf(transport) = guardedDialer{countedTransport{delayingAcks(*streamsOf(transport)), creds}, creds}
-	e.posts = (*postsOf(transport)).(*http.Transport)
-	*postsOf(transport) = askingFirst{countedTransport{e.posts, creds}}
-	if how.alone {
-		*streamsOf(transport), *postsOf(transport) = unremovable{*streamsOf(transport)}, unremovable{*postsOf(transport)}
+	stopped.Raft = &copyGuard{Raft: guard, e: e, guard: guard}
+	stopped.Snapshotter = snap.New(e.Cfg.Logger, arrivals(e.Cfg.DataDir))
+
+	e.transport = &transport{
+		Transport: stopped, group: m.group, addr: m.host.addr, client: m.host.client, unremovable: how.alone,
+		unhurried: make(chan struct{}, maxUnhurried), peers: map[uint64]*raftPeer{}, cut: map[uint64]bool{},
 	}
+	e.transport.open, e.transport.shut = context.WithCancel(context.Background())
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
-			transport.AddPeer(member.ID, member.PeerURLs)
+			e.transport.AddPeer(member.ID, member.PeerURLs)
 		}
+	}
+	e.sender = &sender{
+		Transporter: e.transport, guard: guard, mark: how.mark, keeper: e.keeper, dozer: e.dozer, creds: m.host.creds,
+		applied: server.AppliedIndex, distrusted: &m.distrusted, held: map[uint64]*raftpb.Message{},
 	}
 	*slot = e.sender
 }
 
-// unremovable is for the survivor of a recovery, which dials its former peers as it replays its log. One whose history has removed it
-// says so, and etcd would stop. If it is removed later, it finds out by its log, or by isLeftBehind.
-type unremovable struct{ http.RoundTripper }
-
-// RoundTrip implements http.RoundTripper.
-func (t unremovable) RoundTrip(r *http.Request) (*http.Response, error) {
-	response, err := t.RoundTripper.RoundTrip(r)
-	if err == nil && (response.StatusCode == http.StatusGone || response.StatusCode == http.StatusForbidden) {
-		response.StatusCode = http.StatusServiceUnavailable
-	}
-	return response, err
+// stepper hands Raft a member's message without waiting for any lock of etcd's. This assumes that etcd's Process only checks
+// that the message is for this member, and that its sender was not removed.
+type stepper struct {
+	rafthttp.Raft
+	e *engine
 }
 
-// delayingAcks is for streams, whose messages go one way, and would each be acknowledged in a packet of its own.
-func delayingAcks(streams http.RoundTripper) http.RoundTripper {
-	delaying := streams.(*http.Transport).Clone()
-	delaying.DialContext = func(_ context.Context, network, addr string) (net.Conn, error) {
-		conn, err := delaying.Dial(network, addr) //nolint:staticcheck // It is the one that etcd has set.
-		if err != nil {
-			return nil, err
-		}
-		return acks.Stream{Conn: conn, Socket: *hiddenField[net.Conn](conn, "Conn")}, nil
+// Process implements rafthttp.Raft.
+func (s stepper) Process(ctx context.Context, m *raftpb.Message) error {
+	if m.GetTo() == uint64(s.e.MemberID()) && s.e.transport.isMember(m.GetFrom()) {
+		return s.e.raft.Step(ctx, m)
 	}
-	return delaying
-}
-
-// guardedDialer dials the streams of a member whose guard is posted. A stream ends if its process is superseded.
-type guardedDialer struct {
-	http.RoundTripper
-	creds *rpc.Credentials
-}
-
-// RoundTrip implements http.RoundTripper.
-func (d guardedDialer) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.Header.Set(guardedHeader, "true")
-	response, err := d.RoundTripper.RoundTrip(r)
-	if err == nil {
-		response.Body = d.creds.Vet(*response.TLS, response.Body)
-	}
-	return response, err
+	return s.Raft.Process(ctx, m)
 }
 
 // interceptElections must be called before interceptMessages. It assumes that Raft stands only at a Tick, in Campaign,

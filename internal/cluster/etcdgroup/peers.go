@@ -1,14 +1,12 @@
 package etcdgroup
 
 import (
-	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -17,10 +15,8 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// guardedHeader says that the member which dials a stream is ready to drop what its watermark forbids.
-const guardedHeader = "Coppice-Guarded"
-
-// peerServer serves etcd's HTTP traffic on connections that the rpc server has authenticated.
+// peerServer serves etcd's HTTP traffic on connections that the rpc server has authenticated. That is copies of a
+// database, and questions about members and versions.
 type peerServer struct {
 	http   http.Server
 	conns  chan net.Conn
@@ -29,27 +25,22 @@ type peerServer struct {
 
 // servePeers routes each request by its connection's server name. A nil handler means that the
 // member has yet to rejoin, and must not be heard from.
-func servePeers(server *rpc.Server, creds *rpc.Credentials, addr string, handlerFor func(serverName string) http.Handler) *peerServer {
+func servePeers(server *rpc.Server, addr string, handlerFor func(serverName string) http.Handler) *peerServer {
 	p := &peerServer{conns: make(chan net.Conn), closed: make(chan struct{})}
 	p.http = http.Server{
 		ReadHeaderTimeout: rafthttp.DefaultConnReadTimeout,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch handler := handlerFor(r.TLS.ServerName); {
 			case r.Host != addr:
 				// Hanging up makes the caller look its address up again.
 				w.Header().Set("Connection", "close")
 				http.Error(w, rpc.ErrMisdirected.Error(), http.StatusMisdirectedRequest)
-			case exchangeCounts(creds, w, r) != nil:
-				http.Error(w, rpc.ErrForgot.Error(), http.StatusServiceUnavailable)
-			case handler == nil || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) && r.Header.Get(guardedHeader) == "":
+			case handler == nil || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix):
 				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
 			default:
-				out := &peerWriter{ResponseWriter: w, control: http.NewResponseController(w), conn: r.Context().Value(connKey{}).(*tls.Conn)}
-				defer out.release()
-				serveGuarded(handler, out, r)
+				serveGuarded(handler, w, r)
 			}
 		}),
 	}
@@ -86,44 +77,6 @@ func serveEtcd(handler http.Handler, w http.ResponseWriter, r *http.Request) (re
 	}()
 	handler.ServeHTTP(w, r)
 	return nil
-}
-
-type connKey struct{}
-
-// peerWriter sends all that comes between two flushes in one system call, where HTTP and TLS would make several. It gives up on a
-// peer that has stopped reading. Otherwise one dead stream would keep the peer's next from being attached.
-type peerWriter struct {
-	http.ResponseWriter
-	control *http.ResponseController
-	conn    *tls.Conn
-	uncork  atomic.Pointer[func() error]
-	failed  atomic.Bool
-}
-
-func (w *peerWriter) Write(p []byte) (int, error) {
-	if w.failed.Load() {
-		return 0, net.ErrClosed
-	}
-	if w.uncork.Load() == nil {
-		w.uncork.Store(new(rpc.Cork(w.conn)))
-	}
-	if err := w.control.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
-		return 0, err
-	}
-	return w.ResponseWriter.Write(p)
-}
-
-// Flush implements http.Flusher. A failure shows at the next Write.
-func (w *peerWriter) Flush() {
-	_ = w.control.Flush()
-	w.release()
-}
-
-func (w *peerWriter) release() {
-	if uncork := w.uncork.Swap(nil); uncork != nil && (*uncork)() != nil {
-		w.failed.Store(true)
-		w.conn.NetConn().Close()
-	}
 }
 
 func (p *peerServer) close() { p.http.Close() }

@@ -333,7 +333,7 @@ func TestAGroupOutlastsTheLossOfAZoneJustAsAMemberMovesWithinIt(t *testing.T) {
 }
 
 // No test can take a process's memory back. So this sends the forgotten acknowledgement in the member's name, takes its counts
-// back, and ends its streams, as TLS would. The group is idle, and the two followers then exchange nothing but Raft's messages.
+// back, and ends its links, as TLS would. The group is idle, and the two followers then exchange nothing but Raft's messages.
 func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	aQuietMoment(t, "a leader outlasted its write", func() bool {
@@ -367,13 +367,11 @@ func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
 			return false
 		}
 		s.acked++
-		s.Nodes[forgetful].Client.Close()
-		s.Nodes[witness].Client.Close()
-		b.Transport.RemovePeer(c.MemberID())
-		c.Transport.RemovePeer(b.MemberID())
+		t.Cleanup(s.Nodes[forgetful].Member.CutCalls())
+		t.Cleanup(s.Nodes[witness].Member.CutCalls())
 		takeBack()
-		b.Transport.AddPeer(c.MemberID(), []string{"https://" + s.Nodes[witness].Addr})
-		c.Transport.AddPeer(b.MemberID(), []string{"https://" + s.Nodes[forgetful].Addr})
+		b.Transport.Resume()
+		c.Transport.Resume()
 		for end := time.Now().Add(8 * timeouts.Election); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 			if b.Leader() == b.MemberID() || c.Leader() == c.MemberID() {
 				t.Fatal("a member that lacks an acknowledged write was elected")
@@ -604,7 +602,7 @@ func TestAMemberWithNoDiskAsksOnlyTheLeaderBeforeItJoins(t *testing.T) {
 	listener := grouptest.ListenAgain(t, s.Nodes[hostile].Addr)
 	server := rpc.NewServer(creds)
 	t.Cleanup(server.Close)
-	t.Cleanup(etcdgroup.AnswerAsPeer(server, creds, s.Nodes[hostile].Addr, func(w http.ResponseWriter, r *http.Request) {
+	t.Cleanup(etcdgroup.AnswerAsPeer(server, s.Nodes[hostile].Addr, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/version" {
 			fmt.Fprintf(w, `{"etcdserver": %q, "etcdcluster": "99.0.0"}`, version.Version)
 		} else {

@@ -185,7 +185,7 @@ func TestAMemberThatRanThroughAResumeFollowsNoLeaderThatLacksItsWrites(t *testin
 				cutOff = s.etcd(last)
 				s.Nodes[last].Member.Deafen()
 				s.Nodes[last].Host.DelayReports(func() { time.Sleep(timeouts.LastChance + timeouts.Probe) })
-				s.Nodes[last].Client.Close()
+				t.Cleanup(s.Nodes[last].Member.CutCalls())
 			})
 			cutOff.Transport.Resume()
 			grouptest.Await(t, "the member to stop", func() bool { return !s.Nodes[2].Member.Runs() })

@@ -1,10 +1,6 @@
 package rpc
 
-import (
-	"crypto/tls"
-	"errors"
-	"fmt"
-)
+import "errors"
 
 // This file lets a process find out that its memory was taken back, as when a virtual machine is resumed from a snapshot. It has
 // then forgotten votes and writes, and yet passed no rejoin (I8). To the process itself that is only a pause, so it needs a witness.
@@ -62,30 +58,15 @@ func (c *Credentials) Forgotten() <-chan struct{} { return c.forgotten.Done() }
 // HasForgotten reports whether Forgotten is closed. The process must then neither vote nor answer.
 func (c *Credentials) HasForgotten() bool { return c.forgotten.Err() != nil }
 
-// CountAt returns the count, as text for another protocol, of the process that was last met at an address.
-func (c *Credentials) CountAt(addr string) string {
+// CountAt returns the count of the process that was last met at an address.
+func (c *Credentials) CountAt(addr string) Count {
 	c.roster.mu.Lock()
 	defer c.roster.mu.Unlock()
 	met := c.roster.met[addr]
 	if len(met) == 0 {
-		return ""
+		return 0
 	}
-	return met[len(met)-1].countAsText()
-}
-
-// CountFor is CountAt for the process at the other end of a connection.
-func (c *Credentials) CountFor(conn tls.ConnectionState) string { return c.meet(conn).countAsText() }
-
-func (p *process) countAsText() string { return fmt.Sprint(p.serial, " ", p.count()) }
-
-// HearCount is given such a text as it comes over a connection. One that was meant for an earlier process says nothing.
-func (c *Credentials) HearCount(conn tls.ConnectionState, text string) error {
-	var meant int64
-	var theirs Count
-	if _, err := fmt.Sscan(text, &meant, &theirs); err != nil || meant != c.serial {
-		theirs = 0
-	}
-	return c.hear(c.meet(conn), theirs)
+	return met[len(met)-1].count()
 }
 
 // SnapshotForTest returns what takes this process's counts back to now, as a snapshot of its memory would.

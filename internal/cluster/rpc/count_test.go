@@ -15,6 +15,7 @@ import (
 type counted struct {
 	*rpc.Client
 	creds    *rpc.Credentials
+	server   *rpc.Server
 	addr     string
 	answered atomic.Int64
 }
@@ -22,6 +23,7 @@ type counted struct {
 func startCounted(t *testing.T, at *rpctest.Port) *counted {
 	p := &counted{creds: credentialsOf(t, rpc.Identity{Cluster: "ours", Addr: at.Addr}), addr: at.Addr}
 	server := rpc.NewServer(p.creds)
+	p.server = server
 	server.Handle("ask", func(context.Context, []byte) ([]byte, error) { p.answered.Add(1); return nil, nil })
 	go server.Serve(at.Listen())
 	p.Client = rpc.NewClient(p.creds, at.Addr, server)

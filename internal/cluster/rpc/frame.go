@@ -24,6 +24,7 @@ const (
 	framePong
 	frameAsync    // a call that is never cancelled
 	framePanicked // the handler stopped part of the way through
+	framePost     // a message that has no reply, and goes either way
 )
 
 // frame is one message on a connection, after its length in four bytes. Only a call has a method and a

@@ -39,6 +39,10 @@ func (in *inbound) serve() error {
 			if err := in.answer(f); err != nil {
 				return err
 			}
+		case framePost:
+			if !in.link.peer.superseded.Load() {
+				in.server.receive(f, in.link)
+			}
 		case frameCancel:
 			in.cancel(f.id)
 		case framePing:

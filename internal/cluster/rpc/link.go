@@ -178,13 +178,6 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), s.flush()
 }
 
-// Cork gathers what is written to a connection that a Server has diverted, until uncork is called.
-func Cork(diverted *tls.Conn) (uncork func() error) {
-	s := diverted.NetConn().(*socket)
-	s.cork()
-	return s.uncork
-}
-
 // cork gathers writes until uncork.
 func (s *socket) cork() {
 	s.mu.Lock()

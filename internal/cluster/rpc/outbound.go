@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,8 @@ type outbound struct {
 	ready   chan struct{}
 	link    *link
 	dialErr error
+	// heard is set once a frame has come.
+	heard atomic.Bool
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -158,6 +161,7 @@ func (out *outbound) receive() error {
 		if f.kind == frameRefused && errors.Is(decodeError(f.body), ErrSuperseded) {
 			out.peer.client.supersede()
 		}
+		out.heard.Store(true)
 		out.mu.Lock()
 		call, found := out.waiting[f.id]
 		delete(out.waiting, f.id)
@@ -166,11 +170,14 @@ func (out *outbound) receive() error {
 			out.silentSince = time.Now()
 		}
 		out.mu.Unlock()
-		if found {
+		switch local := out.peer.client.local; {
+		case found:
 			call.done(outcome(out.peer.addr, f))
-		} else if f.kind == framePong {
+		case f.kind == framePong:
 			out.peer.down.Store(false)
 			call.sent = f.sent
+		case f.kind == framePost && local != nil:
+			local.receive(f, out.link)
 		}
 		// On the other classes, a wait may be behind large messages.
 		if call.sent != 0 && out.class == quickClass {
@@ -228,6 +235,12 @@ func (out *outbound) expect(call awaited) uint64 {
 	defer out.mu.Unlock()
 	out.lastID++
 	out.waiting[out.lastID] = call
+	out.startClock()
+	return out.lastID
+}
+
+// startClock has the peer's silence count from now, unless it does already. out.mu is held.
+func (out *outbound) startClock() {
 	out.used = time.Now()
 	if out.silentSince.IsZero() {
 		out.silentSince = out.used
@@ -236,7 +249,6 @@ func (out *outbound) expect(call awaited) uint64 {
 		out.watching = true
 		out.watchAfter(out.pingAfter + out.slack())
 	}
-	return out.lastID
 }
 
 func (out *outbound) forget(id uint64) (found bool) {

@@ -45,6 +45,13 @@ func (p *peer) connection(class class) *outbound {
 	return p.connectionLocked(class)
 }
 
+// opened returns the class's connection, or nil if none has been made.
+func (p *peer) opened(class class) *outbound {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.connections[class]
+}
+
 func (p *peer) connectionLocked(class class) *outbound {
 	if out := p.connections[class]; out == nil || out.failed() {
 		p.connections[class], p.dialed = dial(p, class), time.Now()

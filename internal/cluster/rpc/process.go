@@ -65,18 +65,5 @@ func (p *process) read(from io.Reader, into []byte) (int, error) {
 	return n, err
 }
 
-// Vet wraps what is read from a connection that another protocol has dialled. It fails once the process that
-// answered has been superseded.
-func (c *Credentials) Vet(conn tls.ConnectionState, body io.ReadCloser) io.ReadCloser {
-	return vetted{body, c.meet(conn)}
-}
-
-type vetted struct {
-	io.ReadCloser
-	from *process
-}
-
-func (v vetted) Read(into []byte) (int, error) { return v.from.read(v.ReadCloser, into) }
-
 // Superseded is closed once a peer has refused a call because it has met a later process at this node's address.
 func (c *Client) Superseded() <-chan struct{} { return c.superseded.Done() }

@@ -14,7 +14,7 @@
 // A Client has a peer for each address, and a peer has one connection for each class of traffic. A connection is a
 // link, with an outbound at the caller's end and an inbound at the Server's. health.go finds slow peers, liveness.go
 // finds silent ones, and hedge.go hides both from a caller that has several nodes to choose from. detour.go hides a cut link
-// from one that has not.
+// from one that has not. post.go carries Raft's messages on the same links.
 package rpc
 
 import (

@@ -28,13 +28,14 @@ const (
 
 // Server runs the handlers of one node.
 type Server struct {
-	creds    *Credentials
-	warning  rate.Sometimes
-	config   *tls.Config
-	handlers sync.Map // Method to *handler
-	divert   atomic.Pointer[func(*tls.Conn)]
-	stranger atomic.Pointer[visit]
-	machine  machineLag
+	creds     *Credentials
+	warning   rate.Sometimes
+	config    *tls.Config
+	handlers  sync.Map // Method to *handler
+	receivers sync.Map // Method to Receiver
+	divert    atomic.Pointer[func(*tls.Conn)]
+	stranger  atomic.Pointer[visit]
+	machine   machineLag
 
 	handshakes *lobby.Lobby
 
@@ -53,6 +54,7 @@ func NewServer(creds *Credentials) *Server {
 		handshakes: lobby.New(lobby.Descriptors()/8, maxHandshakes),
 	}
 	s.open, s.shut = context.WithCancel(context.Background())
+	s.HandleInline(methodHello, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 	return s
 }
 

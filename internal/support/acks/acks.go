@@ -5,21 +5,7 @@
 // the same cores, a packet costs as much as a small request. See journal/wake-ups.md.
 package acks
 
-import (
-	"net"
-	"time"
-)
+import "time"
 
 // Patience is a little less than how long the kernel holds an acknowledgement back.
 const Patience = 30 * time.Millisecond
-
-// Stream is a connection that is read and hardly ever written. Socket is the TCP connection beneath it.
-type Stream struct {
-	net.Conn
-	Socket net.Conn
-}
-
-func (s Stream) Read(p []byte) (int, error) {
-	Delay(s.Socket)
-	return s.Conn.Read(p)
-}
