@@ -29,7 +29,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	}
 	root.SetFlagErrorFunc(pointToHelp)
 	root.AddCommand(
-		devCommand(), nodeCommand(), statusCommand(), settingsCommand(), resumeCommand(), recoverCommand(), fsckCommand(),
+		devCommand(), nodeCommand(), cacheCommand(), statusCommand(), settingsCommand(), resumeCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), ruleCommand(), tokenCommand(), keyCommand(), trustCommand(), quotaCommand(),
 		mirrorCommand(), webhookCommand(), lfsCommand(),
 		mendCommand(), bucketCommand(), refCommand(), checkCommand(), queueCommand(), explainCommand(), watchCommand(),

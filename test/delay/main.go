@@ -45,7 +45,7 @@ func main() {
 			p.setRoundTrip(roundTrip)
 			continue
 		}
-		fmt.Printf("the proxy added %.1f ms to a round trip\n", p.meanRoundTrip().Seconds()*1000)
+		fmt.Printf("the proxy added %.1f ms to a round trip, and carried %d bytes\n", p.meanRoundTrip().Seconds()*1000, p.bytes.Load())
 		p.setRoundTrip(0)
 	}
 }

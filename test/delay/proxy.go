@@ -27,6 +27,7 @@ const (
 type proxy struct {
 	oneWay       atomic.Int64 // a time.Duration
 	pieces, held atomic.Int64 // since oneWay was set: how many were relayed, and their total delay
+	bytes        atomic.Int64 // and their size
 }
 
 // piece is what one read returned, and when.
@@ -39,6 +40,7 @@ func (p *proxy) setRoundTrip(d time.Duration) {
 	p.oneWay.Store(int64(d / 2))
 	p.pieces.Store(0)
 	p.held.Store(0)
+	p.bytes.Store(0)
 }
 
 // meanRoundTrip is the delay that was really added since the last setRoundTrip.
@@ -86,6 +88,7 @@ func (p *proxy) carry(from, to net.Conn) {
 	for next := range wire {
 		sleepUntil(next.read.Add(time.Duration(p.oneWay.Load())))
 		p.pieces.Add(1)
+		p.bytes.Add(int64(len(next.data)))
 		p.held.Add(int64(time.Since(next.read)))
 		if _, err := to.Write(next.data); err != nil {
 			from.Close() // which ends the reader

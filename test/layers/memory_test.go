@@ -18,7 +18,7 @@ var uncharged = map[string][]string{
 		"api.checkRepo", // It is an administrator's.
 	},
 	`^io\.ReadAll$`: {
-		"api.readBody", "gateway.readBatch", // They have held the most that they read.
+		"api.readBody", "gateway.readBatch", "gateway.readLinks", // They have held the most that they read.
 		"api.Open", "signed.Post", "browse.startArchive", // They read an error, or the target of a link, up to a limit.
 	},
 	`\.Glance$`: {

@@ -63,6 +63,14 @@ func (s *Sideband) Progress(text string) error {
 	return s.err
 }
 
+// Send sends one packet on a band that Git does not have, after the data so far. The payload must fit a packet.
+func (s *Sideband) Send(band byte, payload []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.say(band, string(payload))
+	return s.err
+}
+
 // KeepAlive sends a packet even if there is no data, so that a proxy does not hang up on slow work.
 func (s *Sideband) KeepAlive() error {
 	s.mu.Lock()

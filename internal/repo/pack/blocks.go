@@ -40,6 +40,9 @@ func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
 	return r.data, nil
 }
 
+// Location returns where the pack is stored.
+func (b *blocks) Location() packstore.Location { return b.at }
+
 // Release forgets the blocks that were touched, for a reader that is kept but will be idle.
 func (b *blocks) Release() { clear(b.recent.kept[:]) }
 

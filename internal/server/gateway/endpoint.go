@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -71,10 +72,16 @@ func (g *Gateway) serveLink(w http.ResponseWriter, r *http.Request) {
 		g.Fetcher.Download(w, r)
 		return nil
 	}}
+	g.serveByLink(w, r, e, func() (auth.Issue, cluster.RepoID, bool) { return g.Fetcher.LinkHolder(r.URL.Path) })
+}
+
+// serveByLink answers a request that has something signed in place of a token. Check returns whose that is, and of which
+// repository, and whether it is sound.
+func (g *Gateway) serveByLink(w http.ResponseWriter, r *http.Request, e Endpoint, check func() (auth.Issue, cluster.RepoID, bool)) {
 	c := g.begin(new(Call), e.Op, r.RemoteAddr)
 	c.limits = &budget.Fetch
 	g.serveEndpoint(w, r, e, c, func() error {
-		holder, id, ok := g.Fetcher.LinkHolder(r.URL.Path)
+		holder, id, ok := check()
 		c.link = &holder
 		if !ok {
 			return errBadLink
@@ -110,7 +117,7 @@ func (g *Gateway) serveEndpoint(w http.ResponseWriter, r *http.Request, e Endpoi
 	switch {
 	case problem == nil:
 	case !answer.begun:
-		for _, name := range []string{"Content-Length", "Content-Encoding", "Content-Range", "Content-Disposition", "Etag"} {
+		for _, name := range []string{"Content-Length", "Content-Encoding", "Content-Range", "Content-Disposition", "Etag", recipe.LengthHeader} {
 			w.Header().Del(name)
 		}
 		w.Header().Set("Cache-Control", "no-store")

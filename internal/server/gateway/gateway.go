@@ -27,6 +27,7 @@ import (
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
@@ -91,6 +92,7 @@ type Gateway struct {
 	logs       *logs
 	// forwarding limits the rate of fetches that go to the leader of a branch's shard.
 	forwarding *admit.Pacer
+	recipes    *recipe.Server
 }
 
 // New returns a Gateway.
@@ -102,6 +104,9 @@ func New(config Config) *Gateway {
 		Config: config, admission: newAdmission(), logs: newLogs(),
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
+	}
+	if g.ObjectDB != nil {
+		g.recipes = recipe.NewServer(g.ObjectDB.Packs, func() []byte { return g.Catalog.Keys().Links }, g.RefDB.Grace)
 	}
 	g.Forwarder.Serve(methodFetch, budget.Light, g.serveForwardedFetch)
 	return g
@@ -129,6 +134,8 @@ type exchange struct {
 
 	// stateless is set over HTTP, where each round of a negotiation is a request of its own.
 	stateless bool
+	// fromCache is set if a distant cache has passed the request on.
+	fromCache bool
 	// origin is the scheme and host that the client used, if it came over HTTP.
 	origin string
 	// userAgent is the header of that name.

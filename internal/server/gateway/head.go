@@ -3,6 +3,8 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+
+	"coppice.dev/coppice/internal/service/recipe"
 )
 
 const (
@@ -23,6 +25,9 @@ func checkHead(r *http.Request) error {
 	}
 	if max(len(r.Host), len(firstValue(r, "X-Forwarded-Host")), len(firstValue(r, "X-Forwarded-Prefix"))) > maxOriginPartBytes {
 		return fmt.Errorf("each of Host, X-Forwarded-Host and X-Forwarded-Prefix may have %d bytes", maxOriginPartBytes)
+	}
+	if isFromCache(r) && len(r.Header[recipe.Header][0]) > 2*maxOriginPartBytes {
+		return fmt.Errorf("%s may have %d bytes", recipe.Header, 2*maxOriginPartBytes)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/recipe"
 )
 
 const (
@@ -32,6 +33,8 @@ func (g *Gateway) Handler(rest http.Handler) http.Handler {
 			g.serveHTTP(w, r, route)
 		} else if strings.HasPrefix(r.URL.Path, fetch.DownloadPath) {
 			g.serveLink(w, r)
+		} else if r.URL.Path == recipe.PartsPath {
+			g.serveParts(w, r)
 		} else if !g.serveLFS(w, r) {
 			rest.ServeHTTP(w, r)
 		}
@@ -99,16 +102,15 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		}
 		return cmp.Or(err, route.checkService())
 	}, func(ctx context.Context) error {
-		_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
-		x.out.client = &pacedWriter{
-			allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-			write:     func(p []byte) (int, error) { return sendNow(w, p) },
-		}
-		x.stateless, x.origin, x.userAgent = true, Origin(r), r.UserAgent()
+		x.out.client = paced(w, control)
+		x.stateless, x.origin, x.userAgent, x.fromCache = true, Origin(r), r.UserAgent(), isFromCache(r)
 		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 		header["Content-Type"] = contentTypes[route.kind()]
 		if op != opPush && acceptsGzip(r) {
 			x.out.header = header
+		}
+		if x.fromCache && op == opAdvertiseFetch && protocol.Version(r.Header.Get("Git-Protocol")) == 2 {
+			header.Set(recipe.LastingHeader, "true") // It has only capabilities.
 		}
 		return g.exchangeHTTP(ctx, x, r, route, control)
 	})
@@ -127,6 +129,15 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		header["Content-Length"] = []string{strconv.Itoa(len(x.out.held))}
 	}
 	_ = x.out.flush() // A client that has gone needs no answer.
+}
+
+// paced is for an answer that may last long, to a client that must keep up. It sends each write at once.
+func paced(w http.ResponseWriter, control *http.ResponseController) io.Writer {
+	_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
+	return &pacedWriter{
+		allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
+		write:     func(p []byte) (int, error) { return sendNow(w, p) },
+	}
 }
 
 func sendNow(w http.ResponseWriter, p []byte) (int, error) {

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/recipe"
 )
 
 const lfsWriteBytes = 256 << 10
@@ -91,10 +92,12 @@ func (g *Gateway) lfsDownload(w http.ResponseWriter, r *http.Request, c *Call) e
 		return nil
 	}
 	w.WriteHeader(status)
-	out := bufio.NewWriterSize(&pacedWriter{
-		allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-		write:     func(p []byte) (int, error) { return sendNow(w, p) },
-	}, int(min(to-from, lfsWriteBytes)))
+	out := bufio.NewWriterSize(paced(w, control), int(min(to-from, lfsWriteBytes)))
+	if isWorthRecipe := isFromCache(r) && to-from >= minFileRecipeBytes; isWorthRecipe && record.IsSoundFile() && g.recipes.Works() {
+		header.Set(recipe.LengthHeader, header.Get("Content-Length"))
+		header.Del("Content-Length")
+		return explainLFS(g.sendFileRecipe(ctx, out, c, record.Line.Packs[0].Location, from, to))
+	}
 	if err := lfsdb.Copy(ctx, g.ObjectDB, out, record, from, to); err != nil {
 		return explainLFS(err)
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/pires/go-proxyproto"
 	"golang.org/x/net/http/httpguts"
+
+	"coppice.dev/coppice/internal/service/recipe"
 )
 
 // What a proxy says of a request, a client can say too. So it decides nothing but hints, and the addresses in that
@@ -42,6 +44,9 @@ func (c *Call) noteProxy(lists ...string) {
 
 // Origin returns the URL at which a client reached the root of this server, with no slash at its end.
 func Origin(r *http.Request) string {
+	if cache := r.Header[recipe.Header]; len(cache) > 0 { // A proxy at home would replace the usual headers.
+		return cache[0]
+	}
 	origin := url.URL{Scheme: "http", Host: r.Host}
 	if r.TLS != nil || firstValue(r, "X-Forwarded-Proto") == "https" {
 		origin.Scheme = "https"

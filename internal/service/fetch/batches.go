@@ -73,7 +73,7 @@ func (s *sender) readAhead(ctx context.Context, batch []piece) error {
 			firsts = append(firsts, p)
 		}
 	}
-	if len(firsts) <= manyLines {
+	if len(firsts) <= manyLines || s.recipe != nil {
 		return nil
 	}
 	var reads panics.Group

@@ -42,6 +42,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/recent"
@@ -157,6 +158,8 @@ type Request struct {
 	Flush func() error
 	// Origin is the scheme and host by which the caller reached the cluster, if it came over HTTP.
 	Origin string
+	// Recipes is set if the caller is a distant cache, which takes a recipe in place of a long pack.
+	Recipes *recipe.Server
 }
 
 // Served is what came of a Request.

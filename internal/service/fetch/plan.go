@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/wire"
 )
@@ -90,11 +91,18 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	}
 	out := packfile.NewWriter(p.format, w, uint32(p.objects))
 	s := sender{out: out, prefetcher: prefetcher{encoder: encoder}}
-	defer s.prefetcher.stop()
 	if p.links != nil {
 		s.offsets = &offsetWriter{format: p.format, out: out, links: wire.NewReader(p.links), starts: make([]int64, 0, p.objects)}
 		s.out = s.offsets
 	}
+	if err := s.writeAll(ctx, p); err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+func (s *sender) writeAll(ctx context.Context, p *plan) error {
+	defer s.prefetcher.stop()
 	s.sequential = p.copiedBytes > sequentialBytes
 	for batch, err := range p.batches() {
 		if err == nil {
@@ -104,11 +112,13 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 			return err
 		}
 	}
-	return out.Close()
+	return nil
 }
 
 type sender struct {
 	out io.Writer
+	// recipe is out, if stored runs are only to be named.
+	recipe *recipe.Writer
 	// offsets is out, if the entries are numbered.
 	offsets    *offsetWriter
 	prefetcher prefetcher
@@ -134,6 +144,13 @@ func countNear(pieces []piece) (count int) {
 // writeCopied sends pieces that are near each other, as they are stored.
 func (s *sender) writeCopied(ctx context.Context, runs []piece) error {
 	from := runs[0].pack
+	if s.recipe != nil {
+		var err error
+		for _, run := range runs {
+			err = s.recipe.Name(from.Location(), run.from, run.to) // It repeats its first failure.
+		}
+		return err
+	}
 	if s.sequential {
 		from = from.Sequential()
 	}

@@ -46,10 +46,12 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 		s.reader.Confine(s.gap.needed)
 	}
 	begin()
-	if err := p.write(ctx, &turnTaker{Writer: x.band, cores: x.cores}, x.encoder); err != nil {
-		return err
+	if s.Recipes != nil && framing == protocol.Sideband64K && p.isWorthRecipe() {
+		err = x.writeRecipe(ctx, p)
+	} else if err = p.write(ctx, &turnTaker{Writer: x.band, cores: x.cores}, x.encoder); err == nil {
+		err = x.band.Close()
 	}
-	if err := x.band.Close(); err != nil {
+	if err != nil {
 		return err
 	}
 	countPack(p.method, p.objects, p.copiedBytes)

@@ -46,7 +46,7 @@ type checksum = object.ID
 func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	origin := cmp.Or(f.packOrigin, s.Origin)
 	scheme, _, _ := strings.Cut(origin, ":")
-	takesLinks := origin != "" && slices.Contains(s.Args.URIProtocols, scheme)
+	takesLinks := origin != "" && s.Recipes == nil && slices.Contains(s.Args.URIProtocols, scheme)
 	if !takesLinks {
 		return "", nil
 	}

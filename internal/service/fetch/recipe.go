@@ -1,0 +1,40 @@
+package fetch
+
+import (
+	"context"
+	"math"
+
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/service/recipe"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// maxRecipeEncodedBytes bounds the entries that a recipe has in full, since a cache must take them all in at once.
+const maxRecipeEncodedBytes = 1 << 30
+
+// minRecipeBytes is the most that is sent as it is. A recipe costs a cache one more round trip if it lacks any part.
+var minRecipeBytes = limit.Of[int64](shortPackBytes, 1<<10)
+
+// isWorthRecipe is false for a pack with offsets, since few of its entries go as they are stored.
+func (p *plan) isWorthRecipe() bool {
+	isBounded := p.encodedBytes <= maxRecipeEncodedBytes && p.objects <= math.MaxUint32
+	return p.copiedBytes > minRecipeBytes && p.links == nil && isBounded
+}
+
+// writeRecipe names the stored runs of a plan, and writes the rest. It reads only what is too small to name.
+func (x *exchange) writeRecipe(ctx context.Context, p *plan) error {
+	steps := x.request.Recipes.NewWriter(ctx, x.band, recipe.Order{
+		Grant:       recipe.Grant{Repo: x.request.Repo.ID, Holder: x.request.Credential},
+		StoredBytes: p.copiedBytes, ChecksumBytes: p.format.Size(), Flush: x.flush,
+	})
+	packfile.NewWriter(p.format, steps, uint32(p.objects)) // for its header
+	s := sender{out: steps, recipe: steps, prefetcher: prefetcher{encoder: x.encoder}}
+	err := s.writeAll(ctx, p)
+	if err == nil {
+		err = steps.Close()
+	}
+	if err == nil && steps.StaysOpen() {
+		x.takeBack() // The cache has hung up.
+	}
+	return err
+}
