@@ -11,6 +11,15 @@ That alone left 1,000 events to a receiver of 20 a second unfinished after 75 s 
 
 **Cost.** A ref that timed out waits its turn behind others that keep doing so, for up to 10 s each. While a receiver is that slow, 16 open requests hold up their outbox, as in 065f5527.
 
-**Left.** First tries still come all at once, so many of the 200 are delivered twice, as by 065f5527. To slow them would let refs that hang hold up others.
+**First tries** still came all at once, 16 from each of eight outboxes. An outbox of pushes now begins with two places, gains one for each prompt answer while all are in use, and loses one for each late answer.
+An answer is prompt within a second, or if it is about as quick as the quickest so far, so a receiver that is always slow still gets 16.
 
-**Test.** `TestEventsThatGotNoAnswerInTimeAreRetriedOneByOne`, `TestRequestsKeepTheirPlacesWhileAReceiverTakesEventsSlowly`.
+| 200 tags, to one worker that takes 0.3 s; one run each | Deliveries |
+|---|---|
+| f764fac7 | 296 after 90 s, of which 74 counted |
+| A window that also began again after each burst. Dropped, as each batch of a steady stream would pay three round trips | 200 |
+| The window as it is | 217 |
+
+**Cost.** Until an outbox has met a burst, two refs that hang at once hold up its others for 2 s, where that took 16. The queue's events keep all 16 places, since a CI tests candidates side by side.
+
+**Test.** `TestEventsThatGotNoAnswerInTimeAreRetriedOneByOne`, `TestRequestsKeepTheirPlacesWhileAReceiverTakesEventsSlowly`, `TestABurstBeginsWithAFewRequests`, `TestAWindowWidensOnlyWhileTheReceiverKeepsUp`.

@@ -56,6 +56,16 @@ func (o outbox) hook() string {
 	return hook
 }
 
+// firstWindow is how many first tries may be open at first. One push can make thousands of events, but a queue has only a
+// few candidates, which are to be tested side by side.
+func (o outbox) firstWindow() int {
+	_, suffix, _ := strings.Cut(o.name, "/")
+	if number, _ := strconv.Atoi(suffix); number < int(outboxesOf[cluster.EventPush].count) {
+		return minWindow
+	}
+	return refsAtOnce
+}
+
 func (o outbox) key(kind refstore.Kind, suffix string) refstore.Key {
 	return refstore.Key{Kind: kind, Repo: o.repo, Name: o.name + "\x00" + suffix}
 }

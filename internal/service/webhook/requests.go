@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// refsAtOnce is how many places an outbox has for first tries, and how many for retries.
+	// refsAtOnce is how many places an outbox has for retries, and the most that it has for first tries.
 	refsAtOnce = 16
 	// A ref whose delivery has failed rests for firstRetry, and then for twice as long each time, up to lastRetry.
 	firstRetry, lastRetry = 500 * time.Millisecond, 8 * time.Second
@@ -38,9 +38,10 @@ var attempts = promauto.NewCounterVec(prometheus.CounterOpts{
 // its place for all of saveEvery, and refs take turns. One that succeeds gives up its place at once, so a receiver that has
 // come back is caught up at full speed.
 type requests struct {
-	running             sync.WaitGroup
-	firstTries, retries *semaphore.Weighted
-	born                time.Time
+	running    sync.WaitGroup
+	firstTries *window
+	retries    *semaphore.Weighted
+	born       time.Time
 
 	mu sync.Mutex
 	// busy has the refs with a request under way, and resting those whose last one failed.
@@ -80,9 +81,9 @@ type rest struct {
 	backoffTurn int
 }
 
-func newRequests() requests {
+func newRequests(box outbox) requests {
 	return requests{
-		firstTries: semaphore.NewWeighted(refsAtOnce), retries: semaphore.NewWeighted(refsAtOnce), born: time.Now(),
+		firstTries: newWindow(box.firstWindow()), retries: semaphore.NewWeighted(refsAtOnce), born: time.Now(),
 		busy: map[refKey]bool{}, resting: map[refKey]rest{}, ended: map[event]ending{},
 	}
 }
@@ -243,8 +244,11 @@ func (s *sender) sendPage(ctx context.Context, repo *cluster.Repo, hook *cluster
 	}
 }
 
+// places are those for first tries, or those for retries.
+type places interface{ Release(int64) }
+
 // sendRef sends one ref's events in order, until one fails or saveEvery has passed. It has been given one of some places.
-func (s *sender) sendRef(ctx context.Context, repo *cluster.Repo, hook *cluster.Webhook, events []event, places *semaphore.Weighted) <-chan struct{} {
+func (s *sender) sendRef(ctx context.Context, repo *cluster.Repo, hook *cluster.Webhook, events []event, places places) <-chan struct{} {
 	ref, began, done := keyOf(events[0]), time.Now(), make(chan struct{})
 	s.setBusy(ref, true)
 	lapse := time.AfterFunc(saveEvery, func() {
@@ -309,6 +313,9 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 		s.backoff.window = 1
 	} else if hasGotThrough || time.Since(began) < saveEvery {
 		s.backoff.window = min(s.backoff.window+1, refsAtOnce)
+	}
+	if isWanted && !timedOut {
+		s.firstTries.answered(time.Since(began))
 	}
 	var count Account
 	switch {

@@ -49,7 +49,7 @@ type sender struct {
 }
 
 func newSender(s *Service, box outbox, room func() int) *sender {
-	return &sender{Service: s, box: box, room: room, wake: make(chan struct{}, 1), requests: newRequests()}
+	return &sender{Service: s, box: box, room: room, wake: make(chan struct{}, 1), requests: newRequests(box)}
 }
 
 func (s *sender) see(head refstore.Version) {
