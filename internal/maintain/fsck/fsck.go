@@ -92,9 +92,9 @@ type check struct {
 	// marked holds a *sync.Once for each line that markLosses has come to. It passes over the packs in settled, which a
 	// verification checked before it failed.
 	marked, settled sync.Map
-	// hashing bounds the cores that the check takes from pushes, verifying the stretches that are under way, and
-	// reading the packs that it reads back.
-	hashing, verifying, reading chan struct{}
+	// hashing bounds the cores that the check takes from pushes, verifying the stretches that are under way,
+	// reading the packs that it reads back, and auditing its questions to the tables of commits.
+	hashing, verifying, reading, auditing chan struct{}
 	// window bounds the bytes that have been read back, and not yet verified, and work the large objects in hand.
 	window, work *semaphore.Weighted
 	minZones     cluster.Memo[int]
@@ -111,7 +111,7 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 		objects: objectdb.NewStore(c.store.RefDB, packs, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
 		reading: make(chan struct{}, readersFor(c.catalog.State())), window: semaphore.NewWeighted(windowBytes()),
-		work: semaphore.NewWeighted(maxWorkBytes),
+		work: semaphore.NewWeighted(maxWorkBytes), auditing: make(chan struct{}, auditsAtOnce),
 	}
 }
 

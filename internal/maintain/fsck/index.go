@@ -9,11 +9,30 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/panics"
 )
+
+// One goroutine looks for auditedPositions in the table, and a check has up to auditsAtOnce of those (I7).
+const auditedPositions, auditsAtOnce = 2048, 256
 
 // checkIndexed looks for some positions of a line in its shard's table of commits. A miss there is taken for proof, and nothing
 // else audits it. The table is derived, so what is wrong with it is only a warning.
-func (k *check) checkIndexed(ctx context.Context, r *refdb.Record, after, last line.Position) error {
+//
+// It mostly waits for the shard, and so takes none of the places or the memory that verifications need.
+func (k *check) checkIndexed(ctx context.Context, r *refdb.Record, after, end line.Position) error {
+	var audits panics.Group
+	for ; after < end; after += auditedPositions {
+		k.auditing <- struct{}{}
+		first := after
+		audits.Go(func() error {
+			defer func() { <-k.auditing }()
+			return k.audit(ctx, r, first, min(first+auditedPositions, end))
+		})
+	}
+	return audits.Wait()
+}
+
+func (k *check) audit(ctx context.Context, r *refdb.Record, after, last line.Position) error {
 	if k.indexIsOut.Load() {
 		return nil
 	}

@@ -2,9 +2,16 @@ package fsck
 
 import (
 	"context"
+	"fmt"
+	"iter"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -30,4 +37,37 @@ func TestACommitThatOnlyTheCacheNamesIsReportedAndItsTableBuiltAgain(t *testing.
 	if report := run(t, c); len(report.Warnings) > 0 || c.LinesWith(tip) != 1 {
 		t.Errorf("the second report is %+v", report)
 	}
+}
+
+// farTables counts its queries, each of which takes a trip.
+type farTables struct {
+	refstore.Store
+	queries atomic.Int64
+}
+
+func (f *farTables) FindRoots(ctx context.Context, q refstore.RootQuery) iter.Seq2[refstore.FoundRoots, error] {
+	f.queries.Add(1)
+	time.Sleep(trip)
+	return f.Store.FindRoots(ctx, q)
+}
+
+func TestNoVerificationWaitsForTheTableOfCommits(t *testing.T) {
+	defer func(usual line.Position) { stretchPositions = usual }(stretchPositions)
+	stretchPositions = 1
+	synctest.Test(t, func(t *testing.T) {
+		const branches, commits = 8, 3
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		for i := range branches {
+			ref, root := fmt.Sprint("refs/heads/topic", i), client.Commit(pushtest.Files{"file": fmt.Sprint(i)})
+			c.Push(ref, root, client.Pack(root))
+			grow(c, client, ref, root, commits-1)
+		}
+		far, began := &farTables{Store: c.Refs}, time.Now()
+		k := New(c.Gateway(far, c.Packs).Store, nil, c).begin(c.Repo)
+		k.verifying = make(chan struct{}, 1)
+		err := k.run(t.Context())
+		if queries, trips := far.queries.Load(), time.Since(began)/trip; err != nil || queries != branches || trips != 1 {
+			t.Errorf("%d queries, %d in a row: %v", queries, trips, err)
+		}
+	})
 }

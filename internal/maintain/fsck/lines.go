@@ -272,6 +272,15 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 	if p.err != nil || p.upTo >= end {
 		return p.err
 	}
+	after := p.upTo
+	if err := k.verifyUpTo(ctx, p, r, end, borrowed); err != nil {
+		return err
+	}
+	return k.checkIndexed(ctx, r, after, end)
+}
+
+// verifyUpTo reads back the packs that a verification has yet to reach, and then verifies their positions.
+func (k *check) verifyUpTo(ctx context.Context, p *verification, r *refdb.Record, end, borrowed line.Position) error {
 	if p.packs == nil {
 		p.packs = map[packstore.Name]bool{}
 	}
@@ -291,11 +300,7 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 		k.verifying <- struct{}{}
 		stretches.Go(func() error {
 			defer func() { <-k.verifying }()
-			last := min(after+stretchPositions, end)
-			if err := k.verifyStretch(ctx, r, after, last, borrowed); err != nil {
-				return err
-			}
-			return k.checkIndexed(ctx, r, after, last)
+			return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
 		})
 	}
 	p.upTo, p.err = end, stretches.Wait()

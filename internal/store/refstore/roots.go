@@ -52,7 +52,7 @@ type RootQuery struct {
 	OneEach bool
 	// Partial waits only briefly for the shards that are slow or down.
 	Partial bool
-	// Of, if set, is a ref whose shard alone is to be asked.
+	// Of, if set, is the only ref whose lines matter. Its shard alone is asked, and waits for no other's lines.
 	Of string
 }
 

@@ -14,6 +14,7 @@ func (r *RootRequest) Fields(c *message.Codec) {
 	message.List(c, 2, &r.Prefixes, func(prefix *[]byte, c *message.Codec) { message.Bytes(c, 1, prefix) })
 	message.Bool(c, 3, &r.Trees)
 	message.Bool(c, 4, &r.OneEach)
+	message.Text(c, 5, &r.Of)
 }
 
 func foundFields(found *refstore.FoundRoots, c *message.Codec) {

@@ -210,6 +210,19 @@ func TestALineThatCannotBeReadIsNamedAndHoldsUpNoOther(t *testing.T) {
 	s.WantRoot("stuck", "b0")
 }
 
+func TestAQueryOfOneRefIsHeldUpByNoOthersLines(t *testing.T) {
+	s := newSite(t)
+	s.Roots.Unreadable.Store("stuck", nil)
+	s.Set(s.Key("b0"), "line 0: r0 stuck")
+	s.Set(s.Key("b1"), "line 1: r1 later")
+	for _, ref := range []string{"b0", "b1"} {
+		grouptest.Await(t, "an answer that leaves only a stuck line of its own ref", func() bool {
+			_, unread, err := s.FindRoots(refstore.RootQuery{Prefixes: [][]byte{storetest.RootID("later")}, Of: "refs/heads/" + ref})
+			return err == nil && slices.Contains(unread, "b0") == (ref == "b0")
+		})
+	}
+}
+
 func TestAMemberThatIsStillBuildingSaysSoAndProvesNothing(t *testing.T) {
 	s := newSite(t)
 	s.Roots.Unreadable.Store("stuck", nil)

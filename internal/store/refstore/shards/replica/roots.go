@@ -158,7 +158,7 @@ func (r *replica) serveRoots(ctx context.Context, in []byte, out *proto.Response
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = 2*pause + time.Millisecond {
 		err := r.withTables(ctx, func(v snapshot, view *tables.View) error {
 			asked = cmp.Or(asked, view.Cursor.Step)
-			unread, oldest, isAll := unreadLines(view, req.Repo)
+			unread, oldest, isAll := unreadLines(view, req.RootQuery)
 			if isAll && oldest > asked || time.Since(began) >= unreadPatience {
 				page = findRoots(view, req.RootQuery)
 				page.Slots, page.Roots.Unread, page.Behind = v.table.Owned, unread, !isAll
@@ -175,11 +175,12 @@ func (r *replica) serveRoots(ctx context.Context, in []byte, out *proto.Response
 	return nil
 }
 
-// unreadLines returns the queued lines of a repository, and the step of the oldest, unless there are too many.
-func unreadLines(view *tables.View, repo cluster.RepoID) (lines []refstore.Line, oldest uint64, isAll bool) {
+// unreadLines returns the queued lines that matter to a query, and the step of the oldest, unless there are too many.
+func unreadLines(view *tables.View, query refstore.RootQuery) (lines []refstore.Line, oldest uint64, isAll bool) {
 	seen, rows, oldest := map[refstore.LineID]bool{}, 0, view.Cursor.Step+1
 	for q := range view.Queue(nil) {
-		if q.Repo == repo && !seen[q.ID] {
+		matters := q.Repo == query.Repo && (query.Of == "" || q.Ref == query.Of)
+		if matters && !seen[q.ID] {
 			lines, seen[q.ID], oldest = append(lines, q.Line), true, min(oldest, q.Step)
 		}
 		if rows++; rows > maxQueueRows || len(lines) > maxUnread {
