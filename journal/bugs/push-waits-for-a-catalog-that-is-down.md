@@ -7,4 +7,4 @@
 a first push with no trunk in any election. With no wait at all, so would a push just after the catalog's return.
 **Cost.** Those pushes still take a second, and up to 10 s early in an outage. As before, the pusher is told, and a later push chooses trunk.
 **Test.** `TestPushesStopWaitingForTheCatalogGroupToChooseTrunk`.
-- **Test.** [A script](../../test/bugs/push-waits-for-a-catalog-that-is-down.sh) shows it.
+The script that showed it outlived this fix. It found nothing when it was next run, and has gone.
