@@ -52,7 +52,7 @@ func (n *node) startGateway(ctx context.Context) error {
 	serveSigners(n.server, n.checker().ConfirmSigner)
 	n.lander = mergequeue.New(mergequeue.Config{
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: n.quotas, Client: n.client, Server: n.server,
-		DiskFailed: n.diskFailed,
+		Self: n.self, DiskFailed: n.diskFailed,
 	})
 	n.lister.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
 	n.fetcher.Store(n.newFetcher())

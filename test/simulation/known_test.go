@@ -33,7 +33,6 @@ func TestANodeThatIsCutOffGivesUpOnAWriteWhenItGivesUpOnItsShard(t *testing.T) {
 
 func TestANodeThatIsCutOffGivesUpOnALandingWhenItGivesUpOnItsShard(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectRace(t, "cut-off-node-waits-once-for-each-step", "VIOLATION refusal")
 	simulation.Run(t, refusalOf(true), repeated(2, isolateALeader))
 }
 

@@ -110,6 +110,7 @@ type Config struct {
 	// Client and Server connect the gateways. Without them, every change queues on this node.
 	Client *rpc.Client
 	Server *rpc.Server
+	Self   cluster.NodeID
 	// DiskFailed, if not nil, reports whether this node's disk has stopped taking writes.
 	DiskFailed func() bool
 }

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // send offers a change to the queues, and once more if it turns out to be large.
@@ -41,6 +42,12 @@ func (l *Lander) send(ctx context.Context, c *change) push.Result {
 func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, mayLand bool) {
 	ctx, withdraw := context.WithCancel(ctx)
 	defer withdraw()
+	refstore.DeadlineOf(ctx).Begin()
+	defer time.AfterFunc(timeouts.Failover, func() {
+		defer panics.Catch(nil)
+		l.awaitIsolation(ctx, c)
+		withdraw()
+	}).Stop()
 	result, passedOver := l.firstVerdict(ctx, c)
 	if result.Err == nil {
 		return result, false
@@ -54,6 +61,23 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 		mayLand = mayLand || inDoubt(o.result.Err)
 	}
 	return result, mayLand
+}
+
+// awaitIsolation returns once this node can reach neither a change's branch nor another node's queue, or ctx ends. No verdict
+// can then come, and each queue would be waited for in turn. The read is the request's, and so shares its one wait for a shard.
+func (l *Lander) awaitIsolation(ctx context.Context, c *change) {
+	nodes := l.queueNodes(c)
+	mayAnswer := func(node cluster.Node) bool { return node.ID != l.config.Self && l.answers(node) }
+	for ok := len(nodes) > 0; ok; ok = wait.For(ctx, timeouts.Failover) {
+		if slices.ContainsFunc(nodes, mayAnswer) {
+			continue
+		}
+		_, err := l.config.Store.RefDB.Read(ctx, c.repo.ID, c.ref)
+		if errors.Is(err, refstore.ErrUnavailable) && !slices.ContainsFunc(nodes, mayAnswer) {
+			return
+		}
+	}
+	<-ctx.Done()
 }
 
 // firstVerdict returns the first landing or refusal, and the other offers, which may still be open.
