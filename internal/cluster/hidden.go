@@ -21,6 +21,9 @@ const (
 	Purging Phase = "purging"
 )
 
+// hiddenPrefix begins the stored name of each hidden repository, and of no other.
+const hiddenPrefix = "~"
+
 // Hidden marks a repository that no request can reach. It stays among the State's Repos, so that workers keep its
 // packs safe, but under a name that no other can have.
 type Hidden struct {
@@ -45,18 +48,11 @@ func (r *Repo) Title() string {
 }
 
 // RepoByID returns a repository, hidden or not, or nil.
-func (s *State) RepoByID(id RepoID) *Repo {
-	for _, repo := range s.Repos {
-		if repo.ID == id {
-			return repo
-		}
-	}
-	return nil
-}
+func (s *State) RepoByID(id RepoID) *Repo { return s.Repos.ByID(id) }
 
 // LastHidden returns the repository of a name that was last to enter a phase, or nil.
 func (s *State) LastHidden(name string, phase Phase) (last *Repo) {
-	for _, repo := range s.Repos {
+	for repo := range s.Repos.Hidden() {
 		if matches := repo.Is(phase) && repo.Hidden.Name == name; !matches {
 			continue
 		}
@@ -69,17 +65,17 @@ func (s *State) LastHidden(name string, phase Phase) (last *Repo) {
 
 // Hide edits a draft of the State, so that one of its repositories is hidden.
 func (s *State) Hide(repo *Repo, how Hidden) {
-	s.Serve(repo, fmt.Sprint("~", repo.ID))
+	s.Serve(repo, fmt.Sprint(hiddenPrefix, repo.ID))
 	repo.Hidden = &how
 }
 
 // Serve edits a draft of the State, so that a repository is served under a name, which must be free.
 func (s *State) Serve(repo *Repo, name string) {
-	if s.Repos[repo.Name] == repo {
-		delete(s.Repos, repo.Name)
+	if s.Repos.Get(repo.Name) == repo {
+		s.Repos.Delete(repo.Name)
 	}
 	repo.Name, repo.Hidden = name, nil
-	s.Repos[name] = repo
+	s.Repos.Put(repo)
 }
 
 // Reveal is Serve for a repository that is hidden.

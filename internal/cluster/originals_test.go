@@ -25,7 +25,7 @@ func TestABackupThatLaterOnesDisplacedStillHasItsOriginal(t *testing.T) {
 		from := NewRepo("demo")
 		saved := from
 		from.Backups, saved.Backups, saved.RestoredFrom = c.remembered, backups(69, 100), "100"
-		state := State{Repos: map[string]*Repo{"demo": &from}}
+		state := State{Repos: ReposOf(&from)}
 		if got := state.Originals(saved); len(got) != c.originals {
 			t.Errorf("%s: the originals are %v", name, got)
 		}

@@ -62,7 +62,7 @@ func (r *Repo) FullName() string {
 
 // RepoNamed returns the repository that a user has named, or nil. It is never a hidden one.
 func (s *State) RepoNamed(typed string) *Repo {
-	if repo := s.Repos[StoredRepoName(typed)]; repo.Served() {
+	if repo := s.Repos.Get(StoredRepoName(typed)); repo.Served() {
 		return repo
 	}
 	return nil

@@ -134,7 +134,7 @@ type State struct {
 	Redundancy RedundancyCheck
 	Rows       Rows `json:",omitzero"`
 
-	Repos map[string]*Repo
+	Repos Repos `json:"-"`
 }
 
 // Unheard reports whether a node joined after this moment. Ids only rise, so any other that is not in Nodes has left.

@@ -38,14 +38,13 @@ type collectRequest struct {
 // give up is no garbage here, but is like live data.
 func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, error) {
 	state, leases, left := w.Catalog.State(), w.readLeases(), lotSet{}
-	repos := reposByID(state)
 	var due findings[*refdb.Record]
 	watermarks, err := w.Refs.ScanShard(ctx, request.Shard, refstore.KindPin, func(e refstore.Entry) error {
 		pin, err := refdb.Decode(e)
 		if err != nil {
 			return nil //nolint:nilerr // The shard scan reports it.
 		}
-		a, forfeitable := accountOf(repos[e.Key.Repo], pin)
+		a, forfeitable := accountOf(state.RepoByID(e.Key.Repo), pin)
 		stuck := w.needsBucket(pin) && !w.bucketWorks()
 		if expiring := clock.Since(pin.Time) >= state.Grace; !forfeitable || stuck || expiring {
 			return nil

@@ -39,7 +39,7 @@ func TestAShardsPreferredLeaderLooksAfterItAndCompactsItsLinesButForTrunk(t *tes
 		state.Nodes[id] = cluster.Node{ID: id, Addr: fmt.Sprint("host", id), Roles: cluster.RoleWorker}
 		state.Shards[cluster.ShardID(id)] = cluster.Shard{Members: []cluster.NodeID{id, id%12 + 1, (id+1)%12 + 1}}
 	}
-	state.Repos = map[string]*cluster.Repo{"demo": {ID: 1, Trunk: "refs/heads/main"}}
+	state.Repos = cluster.ReposOf(&cluster.Repo{ID: 1, Trunk: "refs/heads/main", Name: "demo"})
 	workers := workerSetOf(state)
 	for shard := range state.Shards {
 		copy(state.Owners[:], slices.Repeat([]cluster.ShardID{shard}, cluster.Slots))

@@ -16,7 +16,7 @@ import (
 // more often than a shard scan can. It reads nothing unless some rule has a time to live.
 func (s *shardOwner) expireRefs(ctx context.Context) (time.Duration, error) {
 	pace, repos := s.pace(), map[cluster.RepoID]*cluster.Repo{}
-	for _, repo := range s.Catalog.State().Repos {
+	for repo := range s.Catalog.State().Repos.All() {
 		if slices.ContainsFunc(repo.Rules, func(rule cluster.Rule) bool { return rule.TTL > 0 }) {
 			repos[repo.ID] = repo
 		}

@@ -14,18 +14,17 @@ import (
 // logWork is what a pass over the pins found to do for the ref log.
 type logWork struct {
 	state *cluster.State
-	repos map[cluster.RepoID]*cluster.Repo
 	// logTails wait to be archived, and expiring are the archives that have entries past their retention.
 	logTails, expiring findings[*refdb.Record]
 }
 
 func newLogWork(state *cluster.State) *logWork {
-	return &logWork{state: state, repos: reposByID(state)}
+	return &logWork{state: state}
 }
 
 // take reports whether a pin is part of the ref log, and notes what it needs.
 func (work *logWork) take(r *refdb.Record) bool {
-	switch repo := work.repos[r.Key.Repo]; {
+	switch repo := work.state.RepoByID(r.Key.Repo); {
 	case r.Kind != refdb.LogTail && r.Kind != refdb.Archive:
 		return false
 	case repo == nil: // This node has yet to hear of it.
@@ -42,7 +41,7 @@ func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 	each(ctx, "archive", work.expiring.items, func(ctx context.Context, r *refdb.Record) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return reflog.Expire(ctx, w.ObjectDB.RefDB, work.repos[r.Key.Repo], work.state.Revision, r)
+		return reflog.Expire(ctx, w.ObjectDB.RefDB, work.state.RepoByID(r.Key.Repo), work.state.Revision, r)
 	})
 	type archive struct {
 		repo cluster.RepoID
@@ -60,7 +59,7 @@ func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 	each(ctx, "archive", slices.Collect(maps.Values(byArchive)), func(ctx context.Context, logTails []*refdb.Record) error {
 		slices.SortFunc(logTails, func(a, b *refdb.Record) int { return a.Time.Compare(b.Time) })
 		for batch := range slices.Chunk(logTails, refdb.MaxArchived) {
-			if err := reflog.Archive(ctx, w.ObjectDB, work.repos[batch[0].Key.Repo], batch); err != nil {
+			if err := reflog.Archive(ctx, w.ObjectDB, work.state.RepoByID(batch[0].Key.Repo), batch); err != nil {
 				return err
 			}
 			archived.Add(int64(len(batch)))

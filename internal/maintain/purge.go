@@ -23,7 +23,7 @@ import (
 // purgeRepos gives back the space of the repositories that were deleted a grace period ago.
 func (w *Worker) purgeRepos(ctx context.Context) (_ time.Duration, failure error) {
 	state := w.Catalog.State()
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.Hidden() {
 		if pastUndoing(state, repo) {
 			failure = errors.Join(failure, w.Edit(ctx, func(latest *cluster.State) error {
 				if repo := latest.RepoByID(repo.ID); pastUndoing(latest, repo) {
@@ -34,7 +34,7 @@ func (w *Worker) purgeRepos(ctx context.Context) (_ time.Duration, failure error
 		}
 	}
 	state = w.Catalog.State()
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.Hidden() {
 		if repo.Is(cluster.Purging) {
 			failure = errors.Join(failure, w.purge(ctx, repo.ID, state.Revision))
 		}

@@ -145,7 +145,7 @@ func TestATimeToLiveDoesNotRunWhileARepositoryIsHidden(t *testing.T) {
 			const ref, ttl = "refs/heads/topic", time.Minute
 			w.grow(ref, 1)
 			r, repo := w.Record(ref), &cluster.Repo{Rules: []cluster.Rule{{Refs: ref, TTL: ttl}}}
-			state := &cluster.State{Repos: map[string]*cluster.Repo{}}
+			state := &cluster.State{}
 			state.Hide(repo, cluster.Hidden{Phase: phase})
 			time.Sleep(2 * ttl)
 			hidden := expired(repo, r)

@@ -106,7 +106,7 @@ func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	u = newUses(state.Grace)
 	u.forfeited = t.forfeited
 	partial := map[cluster.RepoID]bool{}
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.All() {
 		partial[repo.ID] = repo.Is(cluster.Restoring) || repo.Is(cluster.Purging)
 	}
 	u.watermarks, err = scanAllShards(ctx, t.Refs, state, func(r *refdb.Record) error {

@@ -148,13 +148,13 @@ func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request co
 func (m *roomMaker) chooseInOutage(ctx context.Context, state *cluster.State, request collectRequest) forfeits {
 	request.Borrowed = lenders{}
 	ripe, lots := clock.Now().Add(-state.ReadGrace()), m.collectAll(ctx, state, request)
-	named, withItsOwn, heaviest, repos := newNamedPacks(), newNamedPacks(), heaviestOf(lots), reposByID(state)
+	named, withItsOwn, heaviest := newNamedPacks(), newNamedPacks(), heaviestOf(lots)
 	for _, shard := range shardsOf(state) {
 		_, err := scanShards(ctx, m.Refs, []cluster.ShardID{shard}, func(r *refdb.Record) error {
 			if undecided := r.Kind == refdb.FormerLine && r.Line.Shared(); !undecided {
 				named.add(r)
 				withItsOwn.add(r)
-			} else if a, _ := accountOf(repos[r.Key.Repo], r); a == heaviest {
+			} else if a, _ := accountOf(state.RepoByID(r.Key.Repo), r); a == heaviest {
 				withItsOwn.add(r)
 			}
 			return nil

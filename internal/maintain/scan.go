@@ -19,7 +19,6 @@ import (
 type shardScan struct {
 	*copyCheck
 	watermarks map[cluster.Slot]refstore.Fence
-	repos      map[cluster.RepoID]*cluster.Repo
 	// unreadable holds the slots that have a record which this program cannot decode.
 	unreadable map[cluster.Slot]error
 
@@ -66,7 +65,6 @@ func (w *Worker) scanAgainst(
 		holders:    map[cluster.NodeID]bool{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[refdb.Kind]int64{},
 	}
-	scan.repos = reposByID(scan.state)
 	scan.watermarks, err = w.Refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 		r := scan.examine(e)
 		if r != nil && scan.concernsBucket(r) {

@@ -141,14 +141,6 @@ func (w *Worker) pace() pace { return pace{w.Catalog.State().Grace} }
 // repo returns nil for a repository that this node has not heard of yet.
 func (w *Worker) repo(id cluster.RepoID) *cluster.Repo { return w.Catalog.State().RepoByID(id) }
 
-func reposByID(state *cluster.State) map[cluster.RepoID]*cluster.Repo {
-	repos := map[cluster.RepoID]*cluster.Repo{}
-	for _, repo := range state.Repos {
-		repos[repo.ID] = repo
-	}
-	return repos
-}
-
 // note records how a task ended. Nothing more is needed, as a later round finds whatever is left.
 func note(ctx context.Context, task string, err error) { noteOf(ctx, task, "", err) }
 

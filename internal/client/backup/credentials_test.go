@@ -110,7 +110,7 @@ func TestARestoreAfterAPurgeHoldsAChangeWhoseRevocationMayHaveLeftNoEpitaph(t *t
 		check(w.queue("main").Admit(ctx, &checks.Change{Branch: full("main"), Commit: w.tip("main"), Stage: checks.Waiting, Credential: token.Issue()}))
 		if c.format3 {
 			check(w.catalog.Update(ctx, func(s *cluster.State) error {
-				s.Version.Format, s.Repos["demo"].LandingKey.Signers = 3, nil
+				s.Version.Format, s.Repos.Get("demo").LandingKey.Signers = 3, nil
 				return nil
 			}))
 		}

@@ -146,7 +146,7 @@ func TestSavedCredentialsOpenTheRestoredRepositoryAndNoOther(t *testing.T) {
 	must(elsewhere.job(store, "bare").Restore(ctx, ""))
 	opens := func(in *world, token, repo string) bool {
 		c := in.catalog.Credential(auth.NewToken("secret-"+token, "", auth.Grant{}).ID)
-		return c != nil && c.Allows(in.catalog.State().Repos[repo].ID, auth.Read)
+		return c != nil && c.Allows(in.catalog.State().Repos.Get(repo).ID, auth.Read)
 	}
 	for _, c := range []struct {
 		in          *world

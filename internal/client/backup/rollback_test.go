@@ -77,7 +77,7 @@ func TestABackupKeepsNoSliceOfAnUndoneFuture(t *testing.T) {
 				snapshot := *w.catalog.State()
 				w.catalog = catalog.NewMemory(snapshot)
 				relive()
-				remembered := snapshot.Repos["demo"].Checkpoints
+				remembered := snapshot.Repos.Get("demo").Checkpoints
 				return w.catalog.UpdateRepo(w.t.Context(), "demo", func(repo *cluster.Repo) error { repo.Checkpoints = remembered; return nil })
 			})
 		},
@@ -144,8 +144,8 @@ func TestARepeatCopiesNothingAgainAfterManyBackupsElsewhere(t *testing.T) {
 	for range 33 {
 		w.backup(hourly)
 	}
-	if copied := w.backup(weekly); copied > 0 || len(w.catalog.State().Repos["demo"].Checkpoints) != 2 {
-		t.Errorf("it copied %d bytes, and the catalog has %v", copied, w.catalog.State().Repos["demo"].Checkpoints)
+	if copied := w.backup(weekly); copied > 0 || len(w.catalog.State().Repos.Get("demo").Checkpoints) != 2 {
+		t.Errorf("it copied %d bytes, and the catalog has %v", copied, w.catalog.State().Repos.Get("demo").Checkpoints)
 	}
 }
 
@@ -219,7 +219,7 @@ func TestARepositoryThatHasAnothersNumberIsRefusedItsPlace(t *testing.T) {
 	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
 	w.backup(store)
 	check(w.catalog.Update(ctx, func(s *cluster.State) error {
-		delete(s.Repos, "demo")
+		s.Repos.Delete("demo")
 		s.LastRepo--
 		return nil
 	}))

@@ -132,7 +132,7 @@ func (w *world) restore(store Store) *world {
 func (w *world) checked(name string) *world {
 	w.t.Helper()
 	other := &world{Cluster: new(*w.Cluster), t: w.t, catalog: w.catalog, client: w.client, steps: map[string]int{}}
-	other.Repo = w.catalog.State().Repos[name]
+	other.Repo = w.catalog.State().Repos.Get(name)
 	if report := fsck.New(w.Store, nil, w.catalog).Check(w.t.Context(), other.Repo, func(fsck.Report) {}); !report.OK {
 		w.t.Fatalf("fsck of %s: %+v", name, report.Failures)
 	}

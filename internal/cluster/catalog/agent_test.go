@@ -145,7 +145,7 @@ func TestConcurrentUpdatesLoseNothing(t *testing.T) {
 		}
 	})
 	must(0, nodes[0].Sync(t.Context()))
-	if repos := len(nodes[0].State().Repos); len(ids) != 20 || len(epochs) != 20 || winners != 1 || repos != 21 {
+	if repos := nodes[0].State().Repos.Len(); len(ids) != 20 || len(epochs) != 20 || winners != 1 || repos != 21 {
 		t.Errorf("%d ids, %d epochs, %d winners and %d repositories", len(ids), len(epochs), winners, repos)
 	}
 }
@@ -255,7 +255,7 @@ func TestANodeRestartsFromItsCacheWhileTheCatalogGroupIsDown(t *testing.T) {
 	must(0, n.PutCredential(t.Context(), token("last")))
 	each(nodes, func(n *testNode) { n.stop() })
 	n.start()
-	if _, ok := n.Self(); !ok || n.State().Repos["kept"] == nil || n.named(firstTokenName) != nil || n.Credential("last") == nil {
+	if _, ok := n.Self(); !ok || n.State().Repos.Get("kept") == nil || n.named(firstTokenName) != nil || n.Credential("last") == nil {
 		t.Errorf("the cache gave %+v and %v", n.State().Repos, n.Credentials())
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -353,7 +353,7 @@ func TestANodeThatIsFarBehindIsAnsweredInParts(t *testing.T) {
 			return err
 		}))
 		must(0, behind.sync(t.Context()))
-		if size, got := len(encode(first)), len(behind.replica.State().Repos); size > 2*replyBytes || got != repos {
+		if size, got := len(encode(first)), behind.replica.State().Repos.Len(); size > 2*replyBytes || got != repos {
 			t.Errorf("by %s, the first answer has %d bytes, and all have %d repositories", way, size, got)
 		}
 	}

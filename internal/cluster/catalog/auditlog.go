@@ -33,8 +33,8 @@ func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 		case credentialPrefix:
 			entry = m.auditCredential(name, r.Value)
 		case repoPrefix:
-			entry = auditEntry{"repository", name, auditedRepo(before.Repos[name]), auditedRepo(after.Repos[name])}
-			differsUnseen = !bytes.Equal(chosenOf(before.Repos[name]), chosenOf(after.Repos[name])) // perhaps only in a secret
+			entry = auditEntry{"repository", name, auditedRepo(before.Repos.Get(name)), auditedRepo(after.Repos.Get(name))}
+			differsUnseen = !bytes.Equal(chosenOf(before.Repos.Get(name)), chosenOf(after.Repos.Get(name))) // perhaps only in a secret
 		case nodePrefix:
 			entry = auditNode(name, before, r.Value)
 		case settingsKey + "/":

@@ -29,7 +29,7 @@ func TestAChangeIsInTheAuditLogByTheTimeThatItIsMade(t *testing.T) {
 	var log strings.Builder
 	const onlyAudits = slog.LevelError + 1
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: onlyAudits})))
-	c, atCrash := NewMemory(cluster.State{Repos: map[string]*cluster.Repo{"demo": {ID: 1, Name: "demo"}}}), ""
+	c, atCrash := NewMemory(cluster.State{Repos: cluster.ReposOf(&cluster.Repo{ID: 1, Name: "demo"})}), ""
 	c.origin = watchedOrigin{c.origin, func() { atCrash = log.String() }}
 	err := c.UpdateRepo(audit.WithActor(t.Context(), audit.Actor{Name: "carol"}), "demo", func(r *cluster.Repo) error {
 		r.Trunk = "refs/heads/next"

@@ -162,7 +162,7 @@ func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) e
 			if err := edit(draft); err != nil {
 				return err
 			}
-			return c.sealRepos(draft)
+			return c.sealRepos(base, draft)
 		})
 	})
 }
@@ -265,7 +265,7 @@ func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.R
 	}
 	saved := repo
 	err := c.Update(ctx, func(s *cluster.State) error {
-		if s.Repos[repo.Name] != nil {
+		if s.Repos.Get(repo.Name) != nil {
 			return fmt.Errorf("repository %s %w", repo.Name, ErrExists)
 		}
 		if err := c.giveSigner(s, &repo); err != nil {
@@ -276,7 +276,7 @@ func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.R
 		if repo.Hidden != nil {
 			s.Hide(new(repo), *repo.Hidden)
 		} else {
-			s.Repos[repo.Name] = &repo
+			s.Repos.Put(&repo)
 		}
 		return nil
 	})
@@ -289,9 +289,9 @@ func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.R
 // UpdateRepo is Update for one repository.
 func (c *Catalog) UpdateRepo(ctx context.Context, name string, edit func(*cluster.Repo) error) error {
 	return c.Update(ctx, func(s *cluster.State) error {
-		if s.Repos[name] == nil {
+		if s.Repos.Get(name) == nil {
 			return fmt.Errorf("repository %s %w", name, ErrNotFound)
 		}
-		return edit(s.Repos[name])
+		return edit(s.Repos.Get(name))
 	})
 }

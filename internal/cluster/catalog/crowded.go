@@ -16,7 +16,7 @@ func crowdedRepos(state *cluster.State, pongs []*pong) (repos []*cluster.Repo) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if repo := state.Repos[name]; repo != nil {
+		if repo := state.Repos.Get(name); repo != nil {
 			repos = append(repos, repo)
 		}
 	}

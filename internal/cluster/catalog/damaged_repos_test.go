@@ -9,7 +9,7 @@ import (
 )
 
 func TestStatusAdvisesAnUndeletionOnlyAsItWouldWork(t *testing.T) {
-	state := &cluster.State{Repos: map[string]*cluster.Repo{}}
+	state := &cluster.State{}
 	hide := func(repo *cluster.Repo) {
 		state.Hide(repo, cluster.Hidden{Phase: cluster.Deleted, Name: "app", Since: time.Unix(int64(repo.ID), 0)})
 	}
@@ -22,8 +22,8 @@ func TestStatusAdvisesAnUndeletionOnlyAsItWouldWork(t *testing.T) {
 	}
 	hide(&cluster.Repo{ID: 1, Name: "app"})
 	require("or run `coppice repo undelete app`")
-	state.Repos["app"] = &cluster.Repo{ID: 2, Name: "app"}
+	state.Repos.Put(&cluster.Repo{ID: 2, Name: "app"})
 	require("rename")
-	hide(state.Repos["app"])
+	hide(state.Repos.Get("app"))
 	require("a later one")
 }

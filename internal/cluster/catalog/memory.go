@@ -13,7 +13,7 @@ import (
 func NewMemory(state cluster.State) *Catalog {
 	m, secrets := newReplica(), auth.Secrets{rand.Text()}
 	state.SealedKeys = secrets.NewKeys()
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.All() {
 		state.LastRepo = max(state.LastRepo, repo.ID)
 	}
 	whole := change{head: head{Epoch: max(state.Epoch, 1)}, Whole: true, Rows: stateRows(&state)}

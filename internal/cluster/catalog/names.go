@@ -3,9 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -41,8 +39,7 @@ func (c *controller) repairNames(ctx context.Context) {
 func (c *controller) repairRepos(
 	ctx context.Context, state *cluster.State, repaired map[cluster.RepoID]cluster.Epoch,
 ) (left []cluster.Clash, failure error) {
-	for _, name := range slices.Sorted(maps.Keys(state.Repos)) {
-		repo := state.Repos[name]
+	for repo := range state.Repos.All() {
 		if repaired[repo.ID] == state.Recovered || repo.Is(cluster.Purging) {
 			continue
 		}

@@ -68,7 +68,7 @@ func (a *Agent) diskTrouble() string {
 // no repository loses nothing by standing back. To join the caller would let an old cluster capture a new one.
 func (a *Agent) rivalry() string {
 	caller, called := a.cfg.Server.Stranger()
-	if !called || len(a.State().Repos) > 0 {
+	if !called || a.State().Repos.Len() > 0 {
 		return ""
 	}
 	return fmt.Sprintf("it is of a new cluster with no repository, and %s, of another cluster, takes it for one of its own nodes; "+
@@ -78,7 +78,7 @@ func (a *Agent) rivalry() string {
 
 // mayCreateRepo refuses the first repository of a cluster that may have been founded by mistake.
 func (a *Agent) mayCreateRepo(ctx context.Context) error {
-	if len(a.State().Repos) == 0 && !wait.For(ctx, max(2*announceEvery-time.Since(a.opened), 0)) {
+	if a.State().Repos.Len() == 0 && !wait.For(ctx, max(2*announceEvery-time.Since(a.opened), 0)) {
 		return ctx.Err()
 	}
 	if why := a.rivalry(); why != "" {

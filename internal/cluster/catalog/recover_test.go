@@ -70,12 +70,12 @@ func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
 	go etcdgroup.Recover(t.Context(), survivor.cfg.Client, etcdgroup.Catalog, survivor.peers, "")
 	grouptest.Await(t, "a repository to be made", func() bool {
 		_, _ = survivor.CreateRepo(t.Context(), cluster.NewRepo("next"))
-		return survivor.State().Repos["next"] != nil
+		return survivor.State().Repos.Get("next") != nil
 	})
 	state := survivor.State()
-	if state.Repos["lost"] != nil || state.Repos["next"].ID <= lost.ID || state.Epoch <= epoch || state.Revision <= revision {
+	if state.Repos.Get("lost") != nil || state.Repos.Get("next").ID <= lost.ID || state.Epoch <= epoch || state.Revision <= revision {
 		t.Errorf("after repository %d, epoch %d and revision %d came %+v, %d and %d",
-			lost.ID, epoch, revision, state.Repos["next"], state.Epoch, state.Revision)
+			lost.ID, epoch, revision, state.Repos.Get("next"), state.Epoch, state.Revision)
 	}
 }
 
@@ -109,7 +109,7 @@ func TestAMemberThatMissedTheFoundingRecoversTheCatalogFromItsNodesCopy(t *testi
 		t.Fatal(err)
 	}
 	must(survivor.CreateRepo(t.Context(), cluster.NewRepo("next")))
-	if repos := len(survivor.State().Repos); repos != kept+1 {
+	if repos := survivor.State().Repos.Len(); repos != kept+1 {
 		t.Errorf("it has %d repositories", repos)
 	}
 }
@@ -143,9 +143,9 @@ func TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode(t *testing.T) {
 	for _, n := range []*testNode{survivor, newcomer} {
 		must(0, n.Sync(t.Context()))
 		state := n.State()
-		if len(state.Repos) != repos+1 || len(state.Nodes) != 4 || n.Credential("revoked") != nil || next.ID <= repos || state.Epoch <= epoch {
+		if state.Repos.Len() != repos+1 || len(state.Nodes) != 4 || n.Credential("revoked") != nil || next.ID <= repos || state.Epoch <= epoch {
 			t.Errorf("%s has %d repositories, the last with id %d, %d nodes, epoch %d, and the revoked token %v",
-				n.name, len(state.Repos), next.ID, len(state.Nodes), state.Epoch, n.Credential("revoked"))
+				n.name, state.Repos.Len(), next.ID, len(state.Nodes), state.Epoch, n.Credential("revoked"))
 		}
 	}
 }
@@ -173,7 +173,7 @@ func TestARecoveryStartsFromAFormerMemberOnlyForWantOfItsSuccessor(t *testing.T)
 			grouptest.Await(t, "the former member to read its disk", func() bool {
 				return etcdgroup.Poll(t.Context(), former.cfg.Client, etcdgroup.Catalog, former.peers)[former.addr].MemberID != 0
 			})
-			if from := must(former.Recover(t.Context(), "catalog", "")); from != want || former.State().Repos["kept"] == nil {
+			if from := must(former.Recover(t.Context(), "catalog", "")); from != want || former.State().Repos.Get("kept") == nil {
 				t.Errorf("it recovered from %s, and has the repositories %v", from, former.State().Repos)
 			}
 		})
@@ -209,7 +209,7 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	nodes[1].awaitStuck(2)
 	grouptest.Await(t, "the two histories to meet", func() bool { return nodes[1].Status(t.Context()).Groups[0].Rivals != nil })
 	must(nodes[1].Recover(t.Context(), "catalog", nodes[1].name))
-	if repos := nodes[1].State().Repos; repos["real"] == nil || nodes[1].Credential("stolen") != nil {
+	if repos := nodes[1].State().Repos; repos.Get("real") == nil || nodes[1].Credential("stolen") != nil {
 		t.Errorf("the catalog has the repositories %v, and the revoked token %v", repos, nodes[1].Credential("stolen"))
 	}
 }
@@ -249,7 +249,7 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 			})
 			for _, choice := range []string{"", nodes[1].name} {
 				_, err := survivor.Recover(t.Context(), "catalog", choice)
-				if _, refused := errors.AsType[Refusal](err); !refused || survivor.State().Repos["survivors"] == nil {
+				if _, refused := errors.AsType[Refusal](err); !refused || survivor.State().Repos.Get("survivors") == nil {
 					t.Fatalf("with the choice %q, a recovery says %v, and leaves the repositories %v", choice, err, survivor.State().Repos)
 				}
 			}
@@ -261,7 +261,7 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 			for _, n := range []*testNode{survivor, gateway} {
 				must(0, n.Sync(t.Context()))
 				state, credential := n.State(), n.Credential("gateway's")
-				if (state.Repos["survivors"] == nil) != c.keepsGateways || (credential != nil) != c.keepsGateways || state.Revision <= revision {
+				if (state.Repos.Get("survivors") == nil) != c.keepsGateways || (credential != nil) != c.keepsGateways || state.Revision <= revision {
 					t.Errorf("%s has the repositories %v, the token %v, and revision %d after %d", n.name, state.Repos, credential, state.Revision, revision)
 				}
 			}
@@ -324,14 +324,14 @@ func TestAnOperatorChoosesBetweenRivalCatalogs(t *testing.T) {
 			if advice := kept[0].Status(t.Context()).Advice; !strings.Contains(strings.Join(advice, " "), "has two histories") {
 				t.Errorf("the advice is %q", advice)
 			}
-			if from, err := kept[0].Recover(t.Context(), "catalog", ""); err == nil || kept[0].State().Repos["kept"] == nil {
+			if from, err := kept[0].Recover(t.Context(), "catalog", ""); err == nil || kept[0].State().Repos.Get("kept") == nil {
 				t.Fatalf("it recovered from %q (%v), and has the repositories %v", from, err, kept[0].State().Repos)
 			}
 			must(givenUp.Recover(t.Context(), "catalog", kept[1].name)) // Any node takes the command.
 			awaitVoters(nodes...)
 			for _, n := range nodes {
 				must(0, n.Sync(t.Context()))
-				if repos := n.State().Repos; len(repos) != 1 || repos["kept"] == nil {
+				if repos := n.State().Repos; repos.Len() != 1 || repos.Get("kept") == nil {
 					t.Errorf("%s has the repositories %v", n.name, repos)
 				}
 			}
@@ -357,7 +357,7 @@ func TestAMemberThatWasGivenUpDoesNotOverruleEveryCopyThoughItsClockWasAhead(t *
 		t.Fatalf("it recovered with no question, and has the repositories %v", givenUp.State().Repos)
 	}
 	must(givenUp.Recover(t.Context(), "catalog", gateway.name))
-	if repos := givenUp.State().Repos; len(repos) != 1 || repos["kept"] == nil {
+	if repos := givenUp.State().Repos; repos.Len() != 1 || repos.Get("kept") == nil {
 		t.Errorf("the catalog has the repositories %v", repos)
 	}
 }
@@ -382,7 +382,7 @@ func TestANodeThatMissedARecoveryTakesItsCatalogAndJoinsAgain(t *testing.T) {
 	absent.start()
 	absent.join()
 	after, _ := absent.Self()
-	if repos := absent.State().Repos; len(repos) != 1 || repos["kept"] == nil || kept.ID == lost.ID || after.ID == before.ID {
+	if repos := absent.State().Repos; repos.Len() != 1 || repos.Get("kept") == nil || kept.ID == lost.ID || after.ID == before.ID {
 		t.Errorf("it is node %d, and has the repositories %v", after.ID, repos)
 	}
 }
@@ -463,9 +463,9 @@ func TestNoMemberIsResumedBeforeItHasVouchedForTheToken(t *testing.T) {
 }
 
 func TestARepositoryWhoseRefsCannotBePartedYetHoldsUpNoOther(t *testing.T) {
-	state := &cluster.State{Recovered: 7, Repos: map[string]*cluster.Repo{}}
+	state := &cluster.State{Recovered: 7}
 	for id := range cluster.RepoID(20) {
-		state.Repos[fmt.Sprint(id)] = &cluster.Repo{ID: id}
+		state.Repos.Put(&cluster.Repo{ID: id, Name: fmt.Sprint(id)})
 	}
 	scans, outage := 0, errors.New("the bucket is down")
 	c := &controller{storage: Storage{

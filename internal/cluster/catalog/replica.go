@@ -28,13 +28,15 @@ type replica struct {
 	head        head
 	seen        etcdgroup.Sighting
 	credentials map[string]*auth.Credential
-	changed     chan struct{}
+	// idsByName lists the credentials of each name.
+	idsByName map[string]map[string]bool
+	changed   chan struct{}
 	// advanced is when this node saw the epoch rise.
 	advanced time.Time
 }
 
 func newReplica() *replica {
-	m := &replica{credentials: map[string]*auth.Credential{}, changed: make(chan struct{})}
+	m := &replica{credentials: map[string]*auth.Credential{}, idsByName: map[string]map[string]bool{}, changed: make(chan struct{})}
 	m.state.Store(emptyState())
 	return m
 }
@@ -58,8 +60,16 @@ func (m *replica) Credential(id string) *auth.Credential {
 
 // Credentials returns every credential, oldest first. The caller must not change them.
 func (m *replica) Credentials() []*auth.Credential {
+	return m.credentialsWhere(func(*auth.Credential) bool { return true })
+}
+
+func (m *replica) credentialsWhere(wanted func(*auth.Credential) bool) (all []*auth.Credential) {
 	m.mu.RLock()
-	all := slices.Collect(maps.Values(m.credentials))
+	for _, c := range m.credentials {
+		if wanted(c) {
+			all = append(all, c)
+		}
+	}
 	m.mu.RUnlock()
 	slices.SortFunc(all, func(a, b *auth.Credential) int {
 		return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID))
@@ -71,8 +81,8 @@ func (m *replica) Credentials() []*auth.Credential {
 func (m *replica) named(name string) *auth.Credential {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, c := range m.credentials {
-		if c.Name == name && !c.Expired() {
+	for id := range m.idsByName[name] {
+		if c := m.credentials[id]; !c.Expired() {
 			return c
 		}
 	}
@@ -117,12 +127,10 @@ func (m *replica) apply(from head, c change) (applied bool, err error) {
 	}
 	if c.Whole {
 		clear(m.credentials)
+		clear(m.idsByName)
 	}
 	for id, credential := range credentials {
-		m.credentials[id] = credential
-		if credential == nil {
-			delete(m.credentials, id)
-		}
+		m.setCredential(id, credential)
 	}
 	if c.Epoch != m.head.Epoch {
 		m.advanced = time.Now()
@@ -132,6 +140,22 @@ func (m *replica) apply(from head, c change) (applied bool, err error) {
 	close(m.changed)
 	m.changed = make(chan struct{})
 	return true, nil
+}
+
+// setCredential takes nil for one that is deleted.
+func (m *replica) setCredential(id string, credential *auth.Credential) {
+	if old := m.credentials[id]; old != nil {
+		delete(m.credentials, id)
+		if delete(m.idsByName[old.Name], id); len(m.idsByName[old.Name]) == 0 {
+			delete(m.idsByName, old.Name)
+		}
+	}
+	if credential != nil {
+		if m.idsByName[credential.Name] == nil {
+			m.idsByName[credential.Name] = map[string]bool{}
+		}
+		m.credentials[id], m.idsByName[credential.Name][id] = credential, true
+	}
 }
 
 // decodeCredentials maps a revoked credential's ID to nil.

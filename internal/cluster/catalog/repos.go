@@ -42,7 +42,7 @@ func (c *Catalog) ForgetRepo(ctx context.Context, id cluster.RepoID) error {
 		return err
 	}
 	var purged, kept []cluster.RepoID
-	for _, repo := range c.State().Repos {
+	for repo := range c.State().Repos.All() {
 		if repo.ID == id {
 			purged = repo.Lineage()
 		} else {
@@ -68,7 +68,7 @@ func (c *Catalog) ForgetRepo(ctx context.Context, id cluster.RepoID) error {
 	}
 	return c.Update(ctx, func(state *cluster.State) error {
 		if repo := state.RepoByID(id); repo.Is(cluster.Purging) {
-			delete(state.Repos, repo.Name)
+			state.Repos.Delete(repo.Name)
 		}
 		return nil
 	})

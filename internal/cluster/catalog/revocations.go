@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -74,7 +73,7 @@ func (m *replica) revoking(id string) []row {
 		return rows
 	}
 	epitaph := credential.Epitaph()
-	others := slices.DeleteFunc(m.Credentials(), func(c *auth.Credential) bool { return !auth.IsEpitaph(c.ID) || c.ID == epitaph.ID })
+	others := m.credentialsWhere(func(c *auth.Credential) bool { return auth.IsEpitaph(c.ID) && c.ID != epitaph.ID })
 	excess := max(len(others)+1-maxEpitaphs, 0)
 	for _, oldest := range others[:min(excess, maxSweptRows)] {
 		rows = append(rows, row{Key: credentialPrefix + oldest.ID})

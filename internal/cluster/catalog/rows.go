@@ -117,17 +117,25 @@ func credentialRow(c auth.Credential) row { return row{credentialPrefix + c.ID, 
 
 // stateRows returns the settings first.
 func stateRows(s *cluster.State) []row {
+	rows := topologyRows(s)
+	for repo := range s.Repos.All() {
+		rows = append(rows, repoRow(repo))
+	}
+	return rows
+}
+
+func repoRow(repo *cluster.Repo) row { return row{repoPrefix + repo.Name, encode(repo)} }
+
+// topologyRows is stateRows without the repositories.
+func topologyRows(s *cluster.State) []row {
 	settings := *s
-	settings.Revision, settings.Epoch, settings.Nodes, settings.Shards, settings.Repos = 0, 0, nil, nil, nil
+	settings.Revision, settings.Epoch, settings.Nodes, settings.Shards = 0, 0, nil, nil
 	rows := []row{{settingsKey, encode(settings)}}
 	for id, node := range s.Nodes {
 		rows = append(rows, row{fmt.Sprint(nodePrefix, id), encode(node)})
 	}
 	for id, shard := range s.Shards {
 		rows = append(rows, row{fmt.Sprint(shardPrefix, id), encode(shard)})
-	}
-	for name, repo := range s.Repos {
-		rows = append(rows, row{repoPrefix + name, encode(repo)})
 	}
 	return rows
 }
@@ -136,25 +144,40 @@ func emptyState() *cluster.State {
 	return &cluster.State{
 		Nodes:  map[cluster.NodeID]cluster.Node{},
 		Shards: map[cluster.ShardID]cluster.Shard{},
-		Repos:  map[string]*cluster.Repo{},
 	}
 }
 
-// editRows returns the rows that edit changes in a copy of base.
+// editRows returns the rows that edit changes in a copy of base. Only the repositories that it reads are copied.
 func editRows(base *cluster.State, edit func(*cluster.State) error) ([]row, error) {
-	before := stateRows(base)
+	before := topologyRows(base)
 	draft, err := withRows(emptyState(), before)
 	if err != nil {
 		return nil, err
 	}
-	draft.Revision, draft.Epoch = base.Revision, base.Epoch
+	draft.Revision, draft.Epoch, draft.Repos = base.Revision, base.Epoch, base.Repos.Draft(cloneRepo)
 	if err := edit(draft); err != nil {
 		return nil, err
 	}
 	if draft.UnsettlesPacksOf(base) {
 		draft.BeginRedundancyCheck()
 	}
-	return difference(before, stateRows(draft)), nil
+	after := topologyRows(draft)
+	for _, name := range draft.Repos.Touched() {
+		if old := base.Repos.Get(name); old != nil {
+			before = append(before, repoRow(old))
+		}
+		if repo := draft.Repos.Get(name); repo != nil {
+			after = append(after, repoRow(repo))
+		}
+	}
+	return difference(before, after), nil
+}
+
+func cloneRepo(repo *cluster.Repo) (clone *cluster.Repo) {
+	if err := json.Unmarshal(encode(repo), &clone); err != nil {
+		panic(fmt.Sprintf("copying a repository: %v", err)) // It was decoded from a row.
+	}
+	return clone
 }
 
 // difference returns the rows that turn one set into another: the deletions, and then the rest in their order.
@@ -179,7 +202,7 @@ func difference(before, after []row) []row {
 // withRows returns base with the rows applied. It copies only the maps that they touch.
 func withRows(base *cluster.State, rows []row) (*cluster.State, error) {
 	s := *base
-	nodes, shards, repos := draftOf(base.Nodes), draftOf(base.Shards), draftOf(base.Repos)
+	nodes, shards, repos := draftOf(base.Nodes), draftOf(base.Shards), base.Repos
 	for _, r := range rows {
 		var err error
 		switch kind, name, _ := strings.Cut(r.Key, "/"); kind + "/" {
@@ -191,13 +214,17 @@ func withRows(base *cluster.State, rows []row) (*cluster.State, error) {
 		case shardPrefix:
 			err = setNumbered(&shards, name, r.Value)
 		case repoPrefix:
-			err = repos.set(name, r.Value)
+			if repos.Delete(name); r.Value != nil {
+				repo := &cluster.Repo{}
+				err = json.Unmarshal(r.Value, repo)
+				repos.Put(repo)
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("decoding %s: %w", r.Key, err)
 		}
 	}
-	s.Nodes, s.Shards, s.Repos = nodes.entries, shards.entries, repos.entries
+	s.Nodes, s.Shards, s.Repos = nodes.entries, shards.entries, repos
 	return &s, nil
 }
 

@@ -1,9 +1,9 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,15 +27,20 @@ func (c *Catalog) Secrets() auth.Secrets { return c.secrets }
 // Keys implements auth.Cluster.
 func (c *Catalog) Keys() auth.Keys { return c.secrets.Keys(c.State().SealedKeys) }
 
-// sealRepos ends every edit, so that none can store a webhook's secret in the clear. It also has the repositories trust
+// sealRepos ends every edit, so that none can store a webhook's secret in the clear. It also has all the repositories trust
 // new keys in the very change that makes those.
-func (c *Catalog) sealRepos(draft *cluster.State) (err error) {
+func (c *Catalog) sealRepos(base, draft *cluster.State) (err error) {
 	if !draft.Version.Serves() { // The keys may have yet to be made. The edit that ends the migration seals everything.
 		return nil
 	}
 	keys := c.secrets.Keys(draft.SealedKeys)
 	signer := keys.Signer()
-	for _, repo := range draft.Repos {
+	hasNewKeys := !base.Version.Serves() || !slices.EqualFunc(base.SealedKeys, draft.SealedKeys, bytes.Equal)
+	repos := draft.Repos.Edited()
+	if hasNewKeys {
+		repos = draft.Repos.All()
+	}
+	for repo := range repos {
 		repo.LandingKey.Retire()
 		repo.LandingKey.Trust(signer)
 		if err := repo.EditServices(keys.SealWebhook); err != nil {
@@ -186,18 +191,17 @@ func (s *Status) noteRotation(pongs []*pong) {
 
 // noteSealedAway names the webhooks and rules that a fresh secret has stopped.
 func (s *Status) noteSealedAway(state *cluster.State, keys auth.Keys) {
-	for _, name := range slices.Sorted(maps.Keys(state.Repos)) {
-		repo := state.Repos[name]
+	for repo := range state.Repos.All() {
 		for _, rule := range repo.ContentRules {
 			if _, err := keys.OpenWebhook(rule.Ask); errors.Is(err, auth.ErrSealedAway) && repo.Served() {
 				s.note(Healthy, "The rule %s lost its service's URL and secret with the cluster's former secret, and lets nothing pass. "+
-					"Run `coppice rule add %s %[1]s --replace --ask URL --secret SECRET`, with its other options.", rule.Name, name)
+					"Run `coppice rule add %s %[1]s --replace --ask URL --secret SECRET`, with its other options.", rule.Name, repo.Name)
 			}
 		}
 		for _, hook := range repo.Webhooks {
 			if _, err := keys.OpenWebhook(hook); errors.Is(err, auth.ErrSealedAway) && repo.Served() {
 				s.note(Healthy, "The webhook to %s lost its URL and secret with the cluster's former secret, and its events wait. "+
-					"Run `coppice webhook set %s %s --to URL --secret SECRET`.", hook.URL, name, hook.ID)
+					"Run `coppice webhook set %s %s --to URL --secret SECRET`.", hook.URL, repo.Name, hook.ID)
 			}
 		}
 	}

@@ -8,13 +8,13 @@ import (
 )
 
 func TestStatusNamesTheRepositoriesThatHaveLostPacks(t *testing.T) {
-	state := &cluster.State{Repos: map[string]*cluster.Repo{
-		"served": {ID: 1, Name: "served"},
-		"2":      {ID: 2, Hidden: &cluster.Hidden{Phase: cluster.Restoring, Name: "forgotten"}},
-		"3":      {ID: 3, Hidden: &cluster.Hidden{Phase: cluster.Deleted, Name: "dropped"}},
-		"6":      {ID: 6, Hidden: &cluster.Hidden{Phase: cluster.Restoring, Name: "served"}},
-		"sound":  {ID: 4, Name: "sound"},
-	}}
+	state := &cluster.State{Repos: cluster.ReposOf(
+		&cluster.Repo{ID: 1, Name: "served"},
+		&cluster.Repo{ID: 2, Name: "~2", Hidden: &cluster.Hidden{Phase: cluster.Restoring, Name: "forgotten"}},
+		&cluster.Repo{ID: 3, Name: "~3", Hidden: &cluster.Hidden{Phase: cluster.Deleted, Name: "dropped"}},
+		&cluster.Repo{ID: 6, Name: "~6", Hidden: &cluster.Hidden{Phase: cluster.Restoring, Name: "served"}},
+		&cluster.Repo{ID: 4, Name: "sound"},
+	)}
 	s := &Status{Health: Healthy, Nodes: []NodeStatus{{Name: "n1", Leaving: true}}}
 	s.addStores(state, []cluster.Node{{Name: "n1", Leaving: true}}, []*pong{{Store: StoreReport{LostPacks: 4, LostIn: []cluster.RepoID{1, 2, 3, 5, 6}}}})
 	advice := strings.Join(s.Advice, "\n")

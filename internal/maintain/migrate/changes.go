@@ -37,7 +37,7 @@ type Changes struct {
 func eachRepo(ctx context.Context, stores Stores, work func(context.Context, Changes) error) error {
 	working, ctx := errgroup.WithContext(ctx)
 	working.SetLimit(reposAtOnce)
-	for _, repo := range stores.Catalog.State().Repos {
+	for repo := range stores.Catalog.State().Repos.All() {
 		if !repo.Is(cluster.Purging) {
 			working.Go(func() error { return work(ctx, Changes{Store: stores.ObjectDB, Catalog: stores.Catalog, Repo: repo}) })
 		}

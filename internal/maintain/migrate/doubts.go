@@ -21,7 +21,7 @@ import (
 // cover none of it. From then on it is as sound as any other.
 
 func settleDoubts(ctx context.Context, stores Stores) error {
-	for _, repo := range stores.Catalog.State().Repos {
+	for repo := range stores.Catalog.State().Repos.All() {
 		if err := SettleDoubts(ctx, stores.ObjectDB, repo); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *
 		}
 	}
 	registry := catalog.NewMemory(cluster.State{
-		Version: cluster.Version{Format: 4}, Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}, Shards: map[cluster.ShardID]cluster.Shard{1: {}, 2: {}},
+		Version: cluster.Version{Format: 4}, Repos: cluster.ReposOf(c.Repo), Shards: map[cluster.ShardID]cluster.Shard{1: {}, 2: {}},
 	})
 	repos := map[string]cluster.RepoID{"writer": c.Repo.ID, "reader": c.Repo.ID, "elsewhere": c.Repo.ID + 1}
 	for name, repo := range repos {

@@ -39,7 +39,7 @@ func keepLandings(ctx context.Context, stores Stores) error {
 		return err
 	}
 	return stores.Catalog.Update(ctx, func(s *cluster.State) error {
-		for _, repo := range s.Repos {
+		for repo := range s.Repos.All() {
 			repo.LandingKey.Salt = cmp.Or(repo.LandingKey.Salt, rand.Text())
 			_, hasUnsigned := unsigned.Load(repo.ID)
 			repo.UnsignedLandings = repo.UnsignedLandings || hasUnsigned

@@ -33,7 +33,7 @@ func startOldCluster(t *testing.T) oldCluster {
 		return func() {}
 	}})
 	state := *c.State()
-	state.Repos = map[string]*cluster.Repo{c.shards.Repo.Name: c.shards.Repo}
+	state.Repos = cluster.ReposOf(c.shards.Repo)
 	c.stores = Stores{Catalog: catalog.NewMemory(state), Calls: c.Calls, ObjectDB: c.shards.Store}
 	return c
 }

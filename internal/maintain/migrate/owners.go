@@ -20,7 +20,7 @@ func uncutOwners(ctx context.Context, stores Stores) error {
 		return nil
 	}
 	db := stores.ObjectDB.RefDB
-	for _, repo := range stores.Catalog.State().Repos {
+	for repo := range stores.Catalog.State().Repos.All() {
 		for r, err := range db.Scan(ctx, repo.ID) {
 			if err != nil {
 				return err

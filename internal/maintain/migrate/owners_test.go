@@ -35,7 +35,7 @@ func TestFormat4GivesRefsBackToCredentialsWhoseNamesHaveAColon(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	registry := catalog.NewMemory(cluster.State{Version: cluster.Version{Format: 3}, Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}})
+	registry := catalog.NewMemory(cluster.State{Version: cluster.Version{Format: 3}, Repos: cluster.ReposOf(c.Repo)})
 	for name, kind := range map[string]auth.Kind{"team:agents": auth.KindToken, "ci": auth.KindTrust, "ci:repo": auth.KindToken} {
 		if err := registry.PutCredential(t.Context(), auth.Credential{ID: name, Name: name, Kind: kind}); err != nil {
 			t.Fatal(err)

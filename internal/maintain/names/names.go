@@ -114,7 +114,7 @@ func (s Repairer) part(ctx context.Context, repo *cluster.Repo, directory, ref s
 				return nil, err
 			}
 			state := s.Catalog.State()
-			now := state.Repos[repo.Name]
+			now := state.Repos.Get(repo.Name)
 			stillAllowed := state.Revision >= watermark && now != nil && maySetAside(now, aside.Ref())
 			if !other.Exists() || !stillAllowed {
 				return nil, errRace

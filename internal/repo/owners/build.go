@@ -114,7 +114,7 @@ func scanOwners(ctx context.Context, db *refdb.DB, state *cluster.State, in func
 	var scans panics.Group
 	var covered cluster.SlotSet
 	all, wanted := map[holding]bool{}, map[cluster.RepoID]bool{}
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.All() {
 		wanted[repo.ID] = in(repo.ID)
 	}
 	scans.SetLimit(sideBySide)

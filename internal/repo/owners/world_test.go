@@ -50,7 +50,7 @@ type world struct {
 func newWorld(t *testing.T, shards int) *world {
 	w := &world{Memory: refstore.NewMemory(), t: t}
 	w.Labeler = Labels
-	w.state.Store(&cluster.State{Revision: 1, Repos: map[string]*cluster.Repo{"demo": {ID: testRepo}}})
+	w.state.Store(&cluster.State{Revision: 1, Repos: cluster.ReposOf(&cluster.Repo{ID: testRepo, Name: "demo"})})
 	w.db = refdb.New(w, cache.NewMemory(), w)
 	w.notifier = NewNotifier(w.db)
 	w.reshard(shards)
@@ -72,10 +72,10 @@ func (w *world) NextEpoch(ctx context.Context) (cluster.Epoch, error) { return w
 func (w *world) edit(_ context.Context, change func(*cluster.State) error) error {
 	w.editing.Lock()
 	defer w.editing.Unlock()
-	var draft cluster.State
+	draft := cluster.State{Repos: w.State().Repos.Draft(func(repo *cluster.Repo) *cluster.Repo { return new(*repo) })}
 	encoded, err := json.Marshal(w.State())
 	if err = errors.Join(err, json.Unmarshal(encoded, &draft), change(&draft)); err == nil {
-		draft.Revision++
+		draft.Revision, draft.Repos = draft.Revision+1, cluster.ReposOf(slices.Collect(draft.Repos.All())...)
 		w.state.Store(&draft)
 	}
 	return err

@@ -122,7 +122,7 @@ func TestARepositoryRemembersItsFormerTrunks(t *testing.T) {
 	n := start(t, nil)
 	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app", Trunk: "refs/heads/master"}, nil)
 	n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: "refs/heads/develop"}, nil)
-	if repo := n.Catalog.State().Repos["app"]; !repo.HasBeenTrunk("refs/heads/master") || repo.HasBeenTrunk(pushtest.Trunk) {
+	if repo := n.Catalog.State().Repos.Get("app"); !repo.HasBeenTrunk("refs/heads/master") || repo.HasBeenTrunk(pushtest.Trunk) {
 		t.Errorf("its former trunks are %v", repo.FormerTrunks)
 	}
 }
@@ -380,7 +380,7 @@ func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {
 	rule.TTL, rule.NoForce = Duration(7*day), true
 	n.want(200, n.admin, "PUT", "/repos/demo/policy", policy, nil)
 	n.want(409, n.admin, "PUT", "/repos/demo/policy", policy, nil)
-	if got := n.Catalog.State().Repos["demo"].RuleFor("refs/heads/agents/1"); got.TTL != 7*day || !got.NoForce {
+	if got := n.Catalog.State().Repos.Get("demo").RuleFor("refs/heads/agents/1"); got.TTL != 7*day || !got.NoForce {
 		t.Errorf("the rule is %+v", got)
 	}
 	policy.RuleFor("main")

@@ -138,9 +138,9 @@ func TestABadCommitIsExplainedAndChangesNothing(t *testing.T) {
 func TestACommitObeysTheRulesOfAPush(t *testing.T) {
 	n := start(t, nil)
 	n.Catalog.Update(t.Context(), func(state *cluster.State) error {
-		repo := *state.Repos["demo"]
+		repo := *state.Repos.Get("demo")
 		repo.Rules = []cluster.Rule{{Refs: pushtest.Trunk, QueueOnly: true}, {Refs: "refs/heads/release", Pushers: []cluster.Pattern{"other"}}}
-		state.Repos["demo"] = &repo
+		state.Repos.Put(&repo)
 		return nil
 	})
 	writer, agent := n.Token(auth.Write), n.Token(auth.Write, func(c *auth.Credential) { c.Refs = []cluster.Pattern{"refs/heads/agents/*"} })
@@ -250,7 +250,7 @@ func TestTheAPIChoosesTrunkAsAPushDoes(t *testing.T) {
 	n := start(t, nil)
 	wantTrunk := func(repo, branch string, settled bool) {
 		t.Helper()
-		if got := n.Catalog.State().Repos[repo]; got.Trunk != "refs/heads/"+branch || got.TrunkUnsettled == settled {
+		if got := n.Catalog.State().Repos.Get(repo); got.Trunk != "refs/heads/"+branch || got.TrunkUnsettled == settled {
 			t.Errorf("the trunk of %s is %s, want %s; unsettled: %t", repo, got.Trunk, branch, got.TrunkUnsettled)
 		}
 	}

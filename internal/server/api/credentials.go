@@ -77,12 +77,13 @@ func (s *server) present(c *auth.Credential) Credential {
 		Permission: Permission{Name: c.Name, Access: c.Access, Refs: c.Refs, Shared: c.Shared},
 		Created:    c.Created, Expires: c.Expires, PublicKey: c.PublicKey, Trust: c.Trust, SharedUsers: len(c.SharedUsers),
 	}
-	for _, repo := range s.Catalog.State().Repos {
-		if slices.Contains(c.Repos, repo.ID) {
+	for _, id := range c.Repos {
+		if repo := s.Catalog.State().RepoByID(id); repo != nil {
 			shown.Repos = append(shown.Repos, repo.Title())
 		}
 	}
 	slices.Sort(shown.Repos)
+	shown.Repos = slices.Compact(shown.Repos)
 	if len(shown.Repos) > 0 {
 		shown.Repo = shown.Repos[0]
 	}

@@ -167,7 +167,7 @@ func (s *server) mayGoOn(r request) error {
 	if s.Gateway.Vouch(r.http.Context(), r.Call) != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "this node reaches no shard; resume from your cursor on another")
 	}
-	if now := s.Catalog.State().Repos[r.Repo.Name]; now == nil || now.ID != r.Repo.ID {
+	if now := s.Catalog.State().Repos.Get(r.Repo.Name); now == nil || now.ID != r.Repo.ID {
 		return gateway.Problemf(http.StatusGone, "the repository has been deleted or renamed: "+
 			"watch again by its present name and with no cursor, then list the refs")
 	}

@@ -35,10 +35,8 @@ func hiddenRepoOf(state *cluster.State, repo *cluster.Repo) HiddenRepo {
 func (s *server) listHiddenRepos(ctx context.Context, _ request) (HiddenRepos, error) {
 	err := s.catchUp(ctx)
 	state, repos := s.Catalog.State(), []HiddenRepo{}
-	for _, repo := range state.Repos {
-		if !repo.Served() {
-			repos = append(repos, hiddenRepoOf(state, repo))
-		}
+	for repo := range state.Repos.Hidden() {
+		repos = append(repos, hiddenRepoOf(state, repo))
 	}
 	slices.SortFunc(repos, func(a, b HiddenRepo) int { return a.Since.Compare(b.Since) })
 	return HiddenRepos{repos}, err

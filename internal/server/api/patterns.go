@@ -43,7 +43,7 @@ const maxIdleRulesShown = 10
 
 // adviseOnRules names rules that were stored before their patterns were checked, and govern nothing.
 func adviseOnRules(state *cluster.State) (advice []string) {
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.All() {
 		for _, rule := range repo.Rules {
 			if repo.Served() && checkRulePattern(rule.Refs) != nil {
 				advice = append(advice, fmt.Sprintf("In %s, the rule for %.100q protects no ref. Set it again for the refs themselves, with "+

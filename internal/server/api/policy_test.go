@@ -21,7 +21,7 @@ func TestAChangeThatIsSavedIsNeverCalledUnmade(t *testing.T) {
 	n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
 	policy.RuleFor("refs/heads/kept").NoDelete = true
 	n.want(504, n.admin, "PUT", "/repos/demo/policy", policy, nil)
-	if !n.Catalog.State().Repos["demo"].RuleFor("refs/heads/kept").NoDelete {
+	if !n.Catalog.State().Repos.Get("demo").RuleFor("refs/heads/kept").NoDelete {
 		t.Error("the policy was not saved")
 	}
 	token := n.Token(auth.Read)

@@ -46,12 +46,11 @@ func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
 			"%v; ask with stale=true for this node's copy of the list, which may be out of date", catalog.ErrUnavailable)
 	}
 	repos := []Repo{}
-	for _, repo := range s.Catalog.State().Repos {
+	for repo := range s.Catalog.State().Repos.All() {
 		if repo.Served() && r.Who.Allows(repo.ID, auth.Read) {
 			repos = append(repos, Repo{repo.Name, repo.Trunk})
 		}
 	}
-	slices.SortFunc(repos, func(a, b Repo) int { return cmp.Compare(a.Name, b.Name) })
 	return Repos{Repos: repos, Unconfirmed: !isCurrent}, nil
 }
 

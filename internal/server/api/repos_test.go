@@ -27,7 +27,7 @@ func TestNamingATrunkSwitchesOffNoRule(t *testing.T) {
 		n.want(200, n.admin, "PUT", "/repos/app/policy", policy, nil)
 		n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: master}, nil)
 
-		repo := n.Catalog.State().Repos["app"]
+		repo := n.Catalog.State().Repos.Get("app")
 		want := cluster.Rule{Refs: master, NoForce: true, NoDelete: true, QueueOnly: true, Pushers: pushers}
 		if got := repo.RuleFor(master); !reflect.DeepEqual(got, want) {
 			t.Errorf("after a rule for %s, the new trunk has %+v", refs, got)
@@ -75,7 +75,7 @@ func TestANewTrunkTakesOnlyThePushersThatBothRulesAllow(t *testing.T) {
 	n.want(422, n.admin, "PUT", "/repos/app", Repo{Trunk: master}, nil)
 	allow("*", "admin", "dev-*", "release-*")
 	n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: master}, nil)
-	if got := n.Catalog.State().Repos["app"].RuleFor(master).Pushers; !reflect.DeepEqual(got, []cluster.Pattern{"admin", "release-1"}) {
+	if got := n.Catalog.State().Repos.Get("app").RuleFor(master).Pushers; !reflect.DeepEqual(got, []cluster.Pattern{"admin", "release-1"}) {
 		t.Errorf("its pushers are %v", got)
 	}
 }
@@ -103,7 +103,7 @@ func TestARenameExposesTheFormerTrunkToNoTimeToLive(t *testing.T) {
 		return nil
 	})
 	n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: "refs/heads/next"}, nil)
-	repo := n.Catalog.State().Repos["app"]
+	repo := n.Catalog.State().Repos.Get("app")
 	if got, want := repo.RuleFor(pushtest.Trunk), (cluster.Rule{Refs: pushtest.Trunk, NoForce: true}); !reflect.DeepEqual(got, want) {
 		t.Errorf("the former trunk has %+v", got)
 	}
@@ -157,7 +157,7 @@ func TestACallDoesNothingWithARepositoryThatHasLostItsName(t *testing.T) {
 		asked.Header.Set("Authorization", "Bearer "+n.admin)
 		asked.SetPathValue("repo", "demo")
 		s.serve(route{name + " /{repo}", auth.Admin, document(func(ctx context.Context, r request) (bool, error) {
-			n.Catalog.Update(ctx, func(state *cluster.State) error { state.Serve(state.Repos["demo"], "kept"); return nil })
+			n.Catalog.Update(ctx, func(state *cluster.State) error { state.Serve(state.Repos.Get("demo"), "kept"); return nil })
 			return true, work(ctx, s, r)
 		})}, answer, asked)
 		if answer.Code == 200 {

@@ -13,14 +13,14 @@ func TestABranchWithARuleStandsIn(t *testing.T) {
 	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app"}, nil)
 	n.want(200, n.admin, "POST", "/repos/app/commits", NewCommit{Ref: first, Message: "m", Files: []NewFile{writing("a", "1")}}, &made)
 	if err := n.Catalog.Update(t.Context(), func(s *cluster.State) error {
-		s.Repos["app"].Rules = []cluster.Rule{{Refs: production, NoForce: true}}
+		s.Repos.Get("app").Rules = []cluster.Rule{{Refs: production, NoForce: true}}
 		return nil
 	}); err != nil {
 		t.Fatal(err)
 	}
 	n.want(200, n.admin, "DELETE", "/repos/app/"+first+"?old="+made.Commit.String(), nil, nil)
 	n.want(200, n.admin, "PUT", "/repos/app/"+production, Swap{New: made.Commit}, nil)
-	if got := n.Catalog.State().Repos["app"].Trunk; got != production {
+	if got := n.Catalog.State().Repos.Get("app").Trunk; got != production {
 		t.Errorf("trunk is %s", got)
 	}
 }

@@ -53,7 +53,7 @@ func TestARenameOfTrunkBringsItsQueuesWebhooksAndIsDated(t *testing.T) {
 	n.want(200, n.admin, "POST", "/repos/demo/webhooks", hook, nil)
 	before := clock.Now()
 	n.want(200, n.admin, "PUT", "/repos/demo", Repo{Trunk: "refs/heads/next"}, nil)
-	repo := n.Catalog.State().Repos["demo"]
+	repo := n.Catalog.State().Repos.Get("demo")
 	if got := repo.Webhooks[0].Prefixes; !slices.Equal(got, []string{"refs/enqueued/main", "refs/enqueued/next", "refs/queue/main/", "refs/queue/next/"}) {
 		t.Errorf("the webhook hears of %v", got)
 	}
@@ -71,7 +71,7 @@ func TestAStandInIsTheTrunkOfEventsUntilMainHasTakenOver(t *testing.T) {
 		began = append(began, clock.Now())
 		n.want(200, n.admin, "POST", "/repos/other/commits", NewCommit{Ref: ref, Message: "m", Files: []NewFile{writing("a", ref)}}, nil)
 	}
-	repo := n.Catalog.State().Repos["other"]
+	repo := n.Catalog.State().Repos.Get("other")
 	got := []string{repo.TrunkAt(began[0]), repo.TrunkAt(began[1]), repo.TrunkAt(began[1].Add(time.Hour))}
 	if !slices.Equal(got, []string{standIn, standIn, cluster.DefaultTrunk}) {
 		t.Errorf("the two commits and a later one go by %v", got)

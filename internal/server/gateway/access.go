@@ -127,7 +127,7 @@ func (g *Gateway) Permit(c *Call) refdb.Permit {
 
 // KeepsName fails unless the name by which the call found its repository leads there in a later catalog too.
 func (c *Call) KeepsName(state *cluster.State) error {
-	if repo := state.Repos[c.Repo.Name]; repo == nil || repo.ID != c.Repo.ID {
+	if repo := state.Repos.Get(c.Repo.Name); repo == nil || repo.ID != c.Repo.ID {
 		return errBehind
 	}
 	return nil
@@ -140,10 +140,10 @@ func (g *Gateway) Renew(ctx context.Context, c *Call) (changed bool, _ error) {
 		return false, err
 	}
 	state := g.Catalog.State()
-	if err := c.KeepsName(state); err != nil || state.Repos[c.Repo.Name] == c.Repo {
+	if err := c.KeepsName(state); err != nil || state.Repos.Get(c.Repo.Name) == c.Repo {
 		return false, err
 	}
-	c.Repo = state.Repos[c.Repo.Name]
+	c.Repo = state.Repos.Get(c.Repo.Name)
 	return true, nil
 }
 

@@ -76,7 +76,7 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 	defer c.permits.end()
 	update, result := ch.updates[0], g.update(ctx, &c.permits, ch)[0]
 	byRule := push.ReasonOf(result.Err) == push.Policy || push.ReasonOf(result.Err) == push.Rule
-	if byRule && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
+	if byRule && g.TryCatchUp(ctx) && g.Catalog.State().Repos.Get(c.Repo.Name) != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
 	if c.Repo.TrunkUnsettled && ch.renamed == nil {

@@ -98,7 +98,7 @@ func TestATokenInUseOpensWhatARestoreAddsToItsRecord(t *testing.T) {
 			t.Fatal(err)
 		}
 		open := s.Call(token) // as a connection of SSH is
-		if err := s.Catalog.RestoreCredential(t.Context(), record, s.Catalog.State().Repos["restored"].ID); err != nil {
+		if err := s.Catalog.RestoreCredential(t.Context(), record, s.Catalog.State().Repos.Get("restored").ID); err != nil {
 			t.Fatal(err)
 		}
 		for _, call := range []*gateway.Call{open, s.Call(token)} {

@@ -409,7 +409,7 @@ func TestACrowdIsReportedAfterItsRepositoryIsRenamed(t *testing.T) {
 		w.wantFetch(v, alice, []string{branches}, "main")
 		state, renamed := *w.state, *w.Repo
 		renamed.Name = "renamed"
-		state.Repos = map[string]*cluster.Repo{renamed.Name: &renamed}
+		state.Repos = cluster.ReposOf(&renamed)
 		w.mu.Lock()
 		w.state, alice.Repo = &state, &renamed
 		w.mu.Unlock()

@@ -154,7 +154,7 @@ func (v *Lister) stateOf(repo *cluster.Repo) *repoState {
 }
 
 func (v *Lister) latest(repo *cluster.Repo) *cluster.Repo {
-	if latest := v.catalog.State().Repos[repo.Name]; latest != nil && latest.ID == repo.ID {
+	if latest := v.catalog.State().Repos.Get(repo.Name); latest != nil && latest.ID == repo.ID {
 		return latest
 	}
 	return repo

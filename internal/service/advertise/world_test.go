@@ -56,7 +56,7 @@ func inWorld(t *testing.T, others int, test func(w *world)) {
 			w.state.Owners[slot], w.state.Shards[id] = id, cluster.Shard{ID: id, Members: []cluster.NodeID{cluster.NodeID(id)}}
 			w.state.Nodes[cluster.NodeID(id)] = cluster.Node{Addr: fmt.Sprint(id)}
 		}
-		w.state.Repos = map[string]*cluster.Repo{w.Repo.Name: w.Repo}
+		w.state.Repos = cluster.ReposOf(w.Repo)
 		w.grow(1)
 		for i := range others {
 			w.create(fmt.Sprintf("refs/heads/others/%d", i))
@@ -76,16 +76,16 @@ func (w *world) State() *cluster.State {
 func (w *world) UpdateRepo(_ context.Context, name string, edit func(*cluster.Repo) error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	state, repo := *w.state, *w.state.Repos[name]
+	state, repo := *w.state, *w.state.Repos.Get(name)
 	err := edit(&repo)
-	state.Repos = map[string]*cluster.Repo{name: &repo}
+	state.Repos = cluster.ReposOf(&repo)
 	if err == nil {
 		w.state = &state
 	}
 	return err
 }
 
-func (w *world) policy() cluster.Listing { return w.State().Repos[w.Repo.Name].Listing }
+func (w *world) policy() cluster.Listing { return w.State().Repos.Get(w.Repo.Name).Listing }
 
 func (w *world) setPolicy(edit func(*cluster.Listing)) {
 	w.UpdateRepo(w.t.Context(), w.Repo.Name, func(repo *cluster.Repo) error { edit(&repo.Listing); return nil })

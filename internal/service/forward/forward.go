@@ -148,7 +148,7 @@ func (b *Branch) Fields(c *message.Codec) {
 
 // Repo returns the repository of a branch, unless this node knows another by its name, or none.
 func (f *Forwarder) Repo(b Branch) (*cluster.Repo, error) {
-	repo := f.Catalog.State().Repos[b.repoName]
+	repo := f.Catalog.State().Repos.Get(b.repoName)
 	if repo == nil || repo.ID != b.repoID {
 		return nil, ErrDeclined
 	}

@@ -115,7 +115,7 @@ func (l *Lander) recheck(ctx context.Context, watermark int64, waiters []*waiter
 		return nil, fmt.Errorf("%w: this node has yet to hear of a change of policy", refstore.ErrUnavailable)
 	}
 	for _, w := range waiters {
-		repo := state.Repos[w.repo.Name]
+		repo := state.Repos.Get(w.repo.Name)
 		if w.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
 			continue
 		}

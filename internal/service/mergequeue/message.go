@@ -48,7 +48,7 @@ func decodeChange(request []byte, state *cluster.State) (*change, error) {
 		return nil, err
 	}
 	// The name may have been given to another repository, and either node may be behind.
-	c.repo = state.Repos[sent.Name]
+	c.repo = state.Repos.Get(sent.Name)
 	if c.repo == nil || sent.ID != c.repo.ID {
 		return nil, fmt.Errorf("this node has not heard of the repository %q, or knows another of that name", sent.Name)
 	}

@@ -23,7 +23,7 @@ func TestAResultThatThisNodeCannotReadIsUnknown(t *testing.T) {
 
 func TestAChangeArrivesWholeUnlessItsStyleIsNewer(t *testing.T) {
 	repo := &cluster.Repo{Name: "demo"}
-	state := &cluster.State{Repos: map[string]*cluster.Repo{repo.Name: repo}}
+	state := &cluster.State{Repos: cluster.ReposOf(repo)}
 	sent := &change{repo: repo, ref: "r", style: Squash, large: true, commits: []object.ID{{1}, {}}, pack: []byte("p")}
 	if got, err := decodeChange(sent.encode(), state); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)

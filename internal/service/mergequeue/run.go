@@ -63,7 +63,7 @@ func (l *Lander) RunChecked(ctx context.Context, refs refstore.Store, shard clus
 
 // mayHaveQueues reports whether some rule requires checks of a branch that is, or may be, in a shard.
 func mayHaveQueues(state *cluster.State, shard cluster.ShardID) bool {
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.All() {
 		for _, rule := range repo.Rules {
 			if len(rule.Checks) == 0 {
 				continue

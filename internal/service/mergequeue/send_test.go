@@ -82,7 +82,7 @@ type gateways struct {
 }
 
 func (g gateways) State() *cluster.State {
-	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Repos: map[string]*cluster.Repo{g.repo.Name: g.repo}}
+	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Repos: cluster.ReposOf(g.repo)}
 	for i, addr := range g.addrs {
 		id := cluster.NodeID(i + 1)
 		state.Nodes[id] = cluster.Node{ID: id, Roles: cluster.RoleGateway, Addr: addr}

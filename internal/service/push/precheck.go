@@ -173,7 +173,7 @@ func (p *push) recheckRules(ctx context.Context, u *update, forced bool, waterma
 	if err != nil {
 		return nil, 0, err
 	}
-	repo := state.Repos[p.Repo.Name]
+	repo := state.Repos.Get(p.Repo.Name)
 	if repo == nil || repo.ID != p.Repo.ID {
 		return nil, 0, refuse(Policy, "the repository no longer exists")
 	}

@@ -28,9 +28,9 @@ const eventMemoryBytes = 256
 // batch's backlog, so one whose shard is down holds up no other.
 func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore.Batch) error {
 	due := map[outbox][]event{}
-	for _, repo := range state.Repos {
+	for repo := range state.Repos.WithWebhooks() {
 		// A repository that is only deleted may be brought back, so its events wait in the outbox.
-		if len(repo.Webhooks) == 0 || repo.Is(cluster.Purging) || repo.Is(cluster.Restoring) {
+		if repo.Is(cluster.Purging) || repo.Is(cluster.Restoring) {
 			continue
 		}
 		events, err := eventsOf(repo.ID, b)

@@ -89,10 +89,8 @@ func (s *Service) roomOf(head refstore.Key, senders *sync.Map) int {
 }
 
 func hasWebhooks(state *cluster.State) bool {
-	for _, repo := range state.Repos {
-		if len(repo.Webhooks) > 0 {
-			return true
-		}
+	for range state.Repos.WithWebhooks() {
+		return true
 	}
 	return false
 }

@@ -87,7 +87,7 @@ func (c *Cluster) Snapshot() {
 
 // State makes the Cluster a cluster.Catalog.
 func (c *Cluster) State() *cluster.State {
-	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
+	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: cluster.ReposOf(c.Repo)}
 	state.Grace, state.Recovered, state.LastRepo = *c.grace, *c.recovered, c.Repo.ID
 	if followed := c.followed.Load(); followed != nil {
 		state.Revision = (*followed).State().Revision

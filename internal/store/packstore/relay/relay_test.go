@@ -44,7 +44,7 @@ func TestTheHoldersOfTrunkServeEachBlockOnceToACell(t *testing.T) {
 	const gateways, cells = 49, 7
 	timeouts.Forward, timeouts.ForwardToSilent, timeouts.Silence = time.Minute, time.Minute, time.Minute
 	repo := &cluster.Repo{ID: 1, Name: "demo", Trunk: "refs/heads/main"}
-	h := &holders{state: cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Repos: map[string]*cluster.Repo{"demo": repo}}}
+	h := &holders{state: cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Repos: cluster.ReposOf(repo)}}
 	var caches []packstore.Store
 	var servers []*rpc.Server
 	for id := cluster.NodeID(1); id <= gateways; id++ {

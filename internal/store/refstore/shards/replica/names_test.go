@@ -241,7 +241,7 @@ func TestASweepDropsOnlyTheIdleNamesOfDeletedRefsAndThoseOfDeletedRepositories(t
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	state := *r.State()
-	state.LastRepo, state.Repos = 2, map[string]*cluster.Repo{"a": {ID: 1}}
+	state.LastRepo, state.Repos = 2, cluster.ReposOf(&cluster.Repo{ID: 1, Name: "a"})
 	r.Current.Store(&state)
 	f := r.NewFixture()
 	ann, ofDeleted, ofUnheard := f.Caller("ann", "t"), refstore.Caller{Repo: 2, User: "ann"}, refstore.Caller{Repo: 3, User: "ann"}
