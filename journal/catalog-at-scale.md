@@ -77,6 +77,22 @@ buffer under TLS, which has one of its own. Without it the two ends hold 114 KiB
 errors were the generator's own dials and writes timing out. With twenty cores, a gentle start and the generator given priority,
 300 a second went through with none missed. We changed these together, and did not separate them.
 
+## 100,000 repositories
+
+**Problem.** Each edit encoded every repository twice and decoded it once, so a new one took 17 ms among 100 and 85 ms among 2,600. Each node then copied the whole map.
+A new token searched all others for its name, its answer searched all repositories, and so did each look-up by id.
+
+| Option | |
+|---|---|
+| Keep the map, and encode only what is edited | Every node would still copy 100,000 entries for each change. Not built. |
+| Keep repositories outside the State, as credentials are | A request could no longer judge by one moment of the catalog. Not built. |
+| **An immutable radix tree,** by name and by id, whose draft copies a repository when it is first read | Chosen. Editors still change what they read in place. |
+
+With no network or disk, a repository makes 461 allocations among 100, and 481 among 100,000. A token makes 81 at both sizes (`go test -bench Additions ./internal/cluster/catalog`).
+Only an edit that changes the cluster's keys still visits every repository.
+
+**What still grows:** an edit encodes every node and shard; a revocation walks all credentials; and a shard's owner walks all repositories when it looks for queues or for refs that expire.
+
 ## Finer points, as built
 
 The controller replaces first the members that are dead, then those that are leaving, and then any whose replacement spreads zones or load better.
