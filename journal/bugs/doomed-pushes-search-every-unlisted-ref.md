@@ -1,15 +1,17 @@
-# After a recovery, pushes that rest on what was lost fill the cores, and a mend crawls
+# After a disaster, pushes that rested on what was lost filled the cores, and a mend crawled
 
-**Open.**
+**Found by** `make faults SEED=2 ONLY=disasters-six`, by the rule `mended`. An even seed unlists the branches.
 
-**Found by** `make faults SEED=2 ONLY=disasters-six`, on six cores, by the rule `mended`. An even seed unlists the branches.
+**How it showed.** The checker's clients go on building on commits that a recovery has undone, or whose packs are lost. As the repository grew, a mend took 37 s, then 191 s, and then over its 270.
+In a second run, 2,545 pushes were told "the server has lost part of this history" after 26 s on average, and 1,468 had no answer in 60 s.
 
-**How it showed.** The checker's clients go on building on commits that a recovery has undone. As the repository grew, a mend took 37 s, then 191 s, and then over its 270.
-During the last, 1,672 pushes were told "a delta needs the object" after 35 s on average, and 1,868 had no answer in 60 s. The cores were full. The judge found no wrong answer in 221,120 operations.
+**Cause,** from the nodes' stacks. A push that lacks an object searches up to 4,096 refs that it may have been shown, the unlisted ones too (`addListedHolder`). One whose parent is missing was spared that,
+but only if it had one ref, and the search for that parent had met no error. A lost pack or a severed line is such an error, so after a disaster no push was spared.
 
-**Cause,** from the nodes' stacks. A push that lacks a delta's base searches each unlisted prefix of up to 4,096 refs, in case it was listed when the push began (`addListedHolder`). 0.4 does so too.
-Two things in 0.5 add to a search that is already slow. It writes read leases, which are now swaps, and it asks for a standby copy beside each slow read of a base. With the default grace period it would take no lease.
+**Fix.** A parent that could only be in a lost pack or a severed part counts as missing. The unlisted refs are searched only if no parent is missing, and no line has failed.
 
-**Lead.** That search dates from when the server unlisted prefixes by itself. Now only an administrator does, so it is needed only for a prefix that was unlisted in the last minutes.
+**Wrong guess.** We first meant to search a prefix only for some minutes after it was unlisted. That needs a new field and a clock, and would have left the listed refs as slow.
 
-**Test.** Only the command above shows it.
+**Cost.** A shallow push that rests on a ref which was unlisted while it ran must be sent again, if another of its refs is broken or a line at hand has a lost pack.
+
+**Test.** `TestAPushThatRestsOnWhatADisasterTookSearchesNoOtherRefs`.

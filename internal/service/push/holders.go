@@ -40,7 +40,8 @@ type holders struct {
 	mu   sync.Mutex
 	refs []string
 	// unheld has the ids that no holder is sought for: missing parents, and what the listed refs have lacked.
-	unheld sync.Map
+	unheld      sync.Map
+	lacksParent atomic.Bool
 }
 
 func (h *holders) note(ref string) {
@@ -55,6 +56,14 @@ func (h *holders) found() []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.Clip(h.refs)
+}
+
+// mayHaveRoot takes in a line that holds a commit. It reports false if none does, or none but in a lost pack or a severed part.
+func (s *stored) mayHaveRoot(ctx context.Context, id object.ID) bool {
+	_, found, err := s.findRoot(ctx, id)
+	s.note(err)
+	isGone := err == nil || errors.Is(err, line.ErrLost) || errors.Is(err, refdb.ErrNoLine)
+	return found || !isGone || s.blocked
 }
 
 // isWorthSeeking reports whether a long search for an object could save the update.
@@ -72,11 +81,11 @@ func (s *stored) addScopeHolder(ctx context.Context, id object.ID) {
 // addListedHolder searches the listed refs that this push does not create. The caller may have been shown them, and they
 // have since become too many to show. No failure counts, since a client that pushes again is not shown them.
 //
-// Once a shard has failed the push, it leaves out the unlisted refs. The object is probably on that shard, and each of
-// thousands of refs might wait for it in turn. The caller is told to try again.
+// The unlisted refs are searched only if nothing else explains the lack: no missing parent, and no line that is out of reach, lost or
+// severed. After a disaster every push may have such a cause, and each would read thousands of refs in vain.
 func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 	failure := s.failure
-	unlistedToo := !errors.Is(failure, refstore.ErrUnavailable)
+	unlistedToo := failure == nil && !s.push.holders.lacksParent.Load()
 	if added, _ := s.addHolder(ctx, id, s.push.onceShown(ctx, unlistedToo)); !added {
 		s.hopeless = true
 		s.push.holders.unheld.Store(id, true)

@@ -90,6 +90,54 @@ func TestAPushThatAShardHasFailedSearchesNoUnlistedRefs(t *testing.T) {
 	}
 }
 
+func TestAPushThatRestsOnWhatADisasterTookSearchesNoOtherRefs(t *testing.T) {
+	const refs = 64
+	for name, is := range map[string]struct{ lost, listed, thin, several bool }{
+		"on a lost pack":                     {lost: true},
+		"on a lost pack, among listed refs":  {lost: true, listed: true},
+		"thin, on a lost pack":               {lost: true, thin: true},
+		"thin, on a lost pack, among listed": {lost: true, listed: true, thin: true},
+		"of two refs, on a lost pack":        {lost: true, thin: true, several: true},
+		"of two refs, on an undone commit":   {thin: true, several: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, git, first := start(t)
+			for i := range refs {
+				tip := git.Commit(Files{"file": fmt.Sprint(i)}, first)
+				c.Push(fmt.Sprint("refs/heads/agents/", i), tip, git.Pack(tip, first))
+			}
+			parent := git.Commit(Files{"gone": Text(1)}, first)
+			if is.lost {
+				c.Push(Trunk, parent, git.Pack(parent, first))
+				c.LinesWith(parent)
+				trunk := c.Record(Trunk).Line
+				last := trunk.Packs[len(trunk.Packs)-1]
+				c.Packs.Delete(t.Context(), last.Location)
+				if err := c.Store.RefDB.MarkLost(t.Context(), trunk.Name, last); err != nil {
+					t.Fatal(err)
+				}
+			}
+			child := git.Commit(Files{"gone": Text(2)}, parent)
+			pack := git.Pack(child, parent)
+			if !is.thin {
+				pack = git.PackOf(child)
+			}
+			request := c.Request("refs/heads/one", object.ID{}, child, pack)
+			if is.several {
+				request.Commands = append(request.Commands, c.Request("refs/heads/two", object.ID{}, child, nil).Commands...)
+			}
+			if request.Lister = (noRef{}); is.listed {
+				request.Lister = everyRef{c.Store.RefDB}
+			}
+			far := &farPacks{Store: c.Packs}
+			err := c.Gateway(c.Refs, far).Pusher.Push(t.Context(), request)[0].Err
+			if reads := far.reads.Load(); err == nil || reads >= refs/2 {
+				t.Errorf("after %d reads: %v", reads, err)
+			}
+		})
+	}
+}
+
 // farPacks counts its reads, and takes a millisecond over each.
 type farPacks struct {
 	packstore.Store

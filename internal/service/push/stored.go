@@ -262,10 +262,9 @@ func (s *stored) addParents(ctx context.Context) bool {
 	}
 	s.hasParents = true
 	for _, id := range s.push.incoming.parents(ctx) {
-		_, found, err := s.findRoot(ctx, id)
-		s.note(err)
-		if !found && err == nil {
+		if !s.mayHaveRoot(ctx, id) {
 			s.push.holders.unheld.Store(id, true)
+			s.push.holders.lacksParent.Store(true)
 		}
 	}
 	return true

@@ -169,23 +169,15 @@ func (t *thinBases) discoverParents(ctx context.Context, base object.ID, r reach
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.discovered = true
-	// Commits come first in a pack. So if its first missing base is a commit, a parent may be among the deltas that wait.
-	missing := slices.DeleteFunc(parents, func(id object.ID) bool { return t.mayHaveRoot(ctx, id) })
-	failsEveryRef := len(missing) > 0 && len(t.push.Commands) == 1
-	if failsEveryRef && !t.mayHaveRoot(ctx, base) {
-		t.stored.hopeless = true
-	}
-	if t.stored != nil {
-		t.stored.addLinesOf(ctx, tips)
-	}
-	return true
-}
-
-// mayHaveRoot takes in a line that holds a commit. It reports false only if none does.
-func (t *thinBases) mayHaveRoot(ctx context.Context, id object.ID) bool {
 	if t.stored == nil {
 		return true
 	}
-	_, found, err := t.stored.findRoot(ctx, id)
-	return found || err != nil
+	// Commits come first in a pack. So if its first missing base is a commit, a parent may be among the deltas that wait.
+	missing := slices.DeleteFunc(parents, func(id object.ID) bool { return t.stored.mayHaveRoot(ctx, id) })
+	if len(missing) > 0 && !t.stored.mayHaveRoot(ctx, base) {
+		t.push.holders.lacksParent.Store(true)
+		t.stored.hopeless = t.stored.hopeless || len(t.push.Commands) == 1
+	}
+	t.stored.addLinesOf(ctx, tips)
+	return true
 }
