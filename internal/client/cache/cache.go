@@ -44,6 +44,8 @@ type Config struct {
 	// Dir keeps up to DiskBytes of parts.
 	Dir       string
 	DiskBytes int64
+	// Dial, if not nil, connects to home.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Cache serves clients. It is safe for concurrent use.
@@ -67,7 +69,10 @@ func New(ctx context.Context, config Config) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cache{home: newHome(upstream)}
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	c := &Cache{home: newHome(upstream, config.Dial)}
 	c.parts = newParts(c.home, disk)
 	c.proxy = &httputil.ReverseProxy{
 		Rewrite: c.rewrite, Transport: newOpenings(c.home), FlushInterval: -1, ModifyResponse: c.modify, ErrorHandler: c.explain,

@@ -263,7 +263,7 @@ func (x *expansion) sendBatch(ctx context.Context, content io.Writer, batch []st
 		for attempts := 0; data == nil; {
 			f := flights[i]
 			if flights[i] = nil; f == nil {
-				if data = x.parts.disk.get(s.part); data == nil {
+				if data = x.read(batch[i:]); data == nil {
 					copy(flights[i:], x.parts.fetch(x, batch[i:]))
 				}
 				continue
@@ -286,6 +286,18 @@ func (x *expansion) sendBatch(ctx context.Context, content io.Writer, batch []st
 		}
 	}
 	return nil
+}
+
+// read returns the first of some steps from the disk, or nil. If that has gone bad, others may have, so it checks them all.
+func (x *expansion) read(steps []step) []byte {
+	if !x.parts.disk.has(steps[0].part.Key) {
+		return nil
+	}
+	data := x.parts.disk.get(steps[0].part)
+	for i := 1; data == nil && i < len(steps); i++ {
+		x.parts.disk.get(steps[i].part)
+	}
+	return data
 }
 
 // mayGoOn waits until home has lately shown that it still serves the request.

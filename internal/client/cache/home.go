@@ -58,13 +58,13 @@ type idleConn struct {
 	since time.Time
 }
 
-func newHome(at *url.URL) *home {
+func newHome(at *url.URL, dial func(ctx context.Context, network, address string) (net.Conn, error)) *home {
 	h := &home{url: at}
 	h.present, h.leave = context.WithCancel(context.Background())
 	h.dialer = &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DisableCompression: true, ReadBufferSize: 64 << 10, WriteBufferSize: 64 << 10,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			conn, err := dial(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}
