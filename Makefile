@@ -7,7 +7,7 @@ PYTHON         := $(firstword $(wildcard /usr/bin/python3) python3)
 FUZZTIME       ?= 20s
 PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 7) / 8)))
 SEED           ?= 1
-ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters-grace disasters wear rot stories fleet outages lying-bucket one-zone misleading
+ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters-grace disasters wear rot stories fleet outages lying-bucket one-zone misleading cached
 
 .PHONY: build test test-units test-model test-simulation lint format long faults simulate simulate-bugs promises differential fuzz programs help
 

@@ -103,9 +103,9 @@ func (r *run) startCache() (stop func(), err error) {
 	var readers sync.WaitGroup
 	readers.Go(func() { r.load.ReadThrough(ctx, r.cache.URL) })
 	readers.Go(func() { r.rewriter.ReadThrough(ctx, r.cache.URL) })
-	return sync.OnceFunc(func() {
+	return func() {
 		cancel()
 		readers.Wait()
 		r.cache.Close()
-	}), nil
+	}, nil
 }

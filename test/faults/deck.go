@@ -28,7 +28,7 @@ func faults() (all []fault) {
 	for _, h := range slices.Concat(networkHarms, machineHarms, slips) {
 		all = append(all, h.alone())
 	}
-	return append(slices.Concat(all, bucketFaults, lies()),
+	return append(slices.Concat(all, bucketFaults, lies(), cacheFaults),
 		fault{name: "combined", play: (*run).combine},
 		fault{name: "cut-and-wipe", play: func(r *run) error { return r.harmMinority(isolate, emptyDisk) }},
 		fault{name: "one-link", play: (*run).cutOneLink},

@@ -50,7 +50,7 @@ func TestEveryFault(t *testing.T) {
 		name            string
 		nodes, replicas int
 		// usualLimits is for a few, since tiny limits leave the paths for small inputs less trodden.
-		usualLimits, oneZone, ownHosts, trustDisks, bucket, liar, allStories, fleet, usualGrace bool
+		usualLimits, oneZone, ownHosts, trustDisks, bucket, liar, allStories, fleet, usualGrace, cache bool
 
 		logRate      float64
 		only         []string
@@ -87,6 +87,9 @@ func TestEveryFault(t *testing.T) {
 		{name: "fleet", nodes: 6, replicas: 3, fleet: true, light: true, only: []string{
 			"kill", "pause", "stutter", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout", "resize-crash",
 		}},
+		{name: "cached", nodes: 3, replicas: 3, cache: true, light: true, only: []string{
+			"cache-kill", "cache-pause", "cache-resets", "cache-cut", "cache-rot", "cache-empty", "kill", "isolate", "pause", "forbid",
+		}},
 		{name: "stories", nodes: 6, replicas: 3, allStories: true, only: []string{
 			"forbid", "pause", "mute", "deaf", "kill", "amnesia", "unreachable", "lost-replies", "majority",
 		}},
@@ -100,7 +103,7 @@ func TestEveryFault(t *testing.T) {
 				Seed: seed, Grace: 2 * time.Second, Timeout: 30 * time.Second,
 			}
 			config.Load.LogRate = cmp.Or(c.logRate, config.Load.LogRate)
-			config.Load.AllStories, config.Fleet = c.allStories, c.fleet
+			config.Load.AllStories, config.Fleet, config.Cache = c.allStories, c.fleet, c.cache
 			if c.light {
 				config.Load.Rate, config.Load.TrunkRate, config.Load.LogRate, config.Load.Stock = 40, 4, 2, 2
 				config.Timeout = 90 * time.Second

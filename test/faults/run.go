@@ -52,6 +52,8 @@ type Config struct {
 	TrustDisks bool
 	// Fleet adds a repository with a checked queue and a webhook. No fault of the run may lose data.
 	Fleet bool
+	// Cache adds readers who go through a `coppice cache`.
+	Cache bool
 	Seed  uint64
 	// Faults names the faults to draw from. If it is empty, they are all that can be had.
 	Faults []string
@@ -72,6 +74,7 @@ type run struct {
 	ctx     context.Context
 	random  *rand.Rand
 	cluster *rig.Cluster
+	cache   *rig.Cache
 	// load works on repo, and rewriter on rewrittenRepo.
 	load, rewriter *workload.Load
 	stories        workload.Stories
@@ -143,6 +146,14 @@ func (r *run) play(deck []fault) error {
 		}
 		defer finishFleet()
 	}
+	stopCache := func() {}
+	if r.Cache {
+		stop, err := r.startCache()
+		if err != nil {
+			return err
+		}
+		stopCache = stop
+	}
 	backingUp, abandon := context.WithCancel(r.ctx)
 	defer abandon()
 	loading, stop := context.WithCancel(r.ctx)
@@ -169,6 +180,7 @@ func (r *run) play(deck []fault) error {
 			n.Resume()
 		}
 	}
+	stopCache()
 	loads.Wait()
 	if err != nil && !errors.Is(err, errBroken) {
 		return err

@@ -120,6 +120,9 @@ func (c *Cache) rewrite(r *httputil.ProxyRequest) {
 	r.Out.Header["X-Forwarded-For"] = r.In.Header["X-Forwarded-For"]
 	r.SetXForwarded()
 	r.Out.Header.Set(recipe.Header, gateway.Origin(r.In))
+	if postsTo(r.In, serviceFetch) {
+		r.Out.Header.Set(recipe.RoomHeader, strconv.FormatInt(spoolRoom(c.parts.disk), 10))
+	}
 }
 
 // postsTo reports whether a request is one to a service of Git.
@@ -139,11 +142,15 @@ func (c *Cache) modify(answer *http.Response) error {
 	case isFetch && status == http.StatusOK && answer.Header.Get("Content-Encoding") == "":
 		answer.Header.Del("Content-Length")
 		answer.ContentLength, answer.Body = -1, c.expand(answer, false)
-	case isFetch && status >= http.StatusBadRequest && status != http.StatusUnauthorized && status != http.StatusTooManyRequests:
+	case isFetch && status >= http.StatusBadRequest && status != http.StatusTooManyRequests && isGitWithToken(answer.Request):
 		// Home would have refused the advertisement, whose text Git shows. That of a POST it does not.
 		return refusalOf(answer)
 	}
 	return nil
+}
+
+func isGitWithToken(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "git/") && r.Header.Get("Authorization") != ""
 }
 
 // explain tells a client that its request has failed, in the form that its program shows.

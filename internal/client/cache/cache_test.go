@@ -17,6 +17,8 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/test/simulation/network"
 )
 
@@ -162,8 +164,31 @@ func TestARevokedTokenGetsNothingMore(t *testing.T) {
 			refs, listed := s.list(cached, token)
 			time.Sleep(roundTrip)
 			advertised := s.advertise(cached, token, "git-upload-pack")
-			if !says(reopened, "401") || !says(listed, "401") || !says(advertised, "401") || len(refs) > 0 {
+			if !says(reopened, "may have been revoked") || !says(listed, "may have been revoked") || !says(advertised, "401") || len(refs) > 0 {
 				t.Errorf("after %s, the token got %v, %v and %v", what, reopened, listed, advertised)
+			}
+		}
+	})
+}
+
+func TestAnExpiredTokenIsChallengedAtOnceSoThatGitForgetsIt(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		token := s.Token(auth.Read, func(c *auth.Credential) { c.Expires = time.Now().Add(time.Hour) })
+		before := s.advertise(cached, token, "git-upload-pack")
+		time.Sleep(time.Hour)
+		if after := s.advertise(cached, token, "git-upload-pack"); before != nil || !says(after, "401") {
+			t.Errorf("it got %v, and then %v", before, after)
+		}
+	})
+}
+
+func TestACacheWithNoRoomForARecipeIsSentThePack(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		request := encode((&protocol.FetchRequest{Wants: []object.ID{s.grow("small", smallBytes)}, Done: true}).Write)
+		for room, isRecipe := range map[string]bool{"100": false, "100000": true} {
+			answer, err := readAll(s.open(home, s.token, http.MethodPost, "git-upload-pack", request, recipe.Header, "", recipe.RoomHeader, room))
+			if err != nil || isRecipe != (len(answer) < smallBytes) {
+				t.Errorf("with room for %s bytes it got %d: %v", room, len(answer), err)
 			}
 		}
 	})

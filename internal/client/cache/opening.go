@@ -33,12 +33,17 @@ const (
 //     that home has given them to. Home is asked again meanwhile, and they are forgotten unless it agrees.
 type openings struct {
 	home       *home
-	known      *otter.Cache[string, string]
+	known      *otter.Cache[string, opening]
 	refreshing singleflight.Group
 }
 
+type opening struct {
+	capabilities string
+	until        time.Time
+}
+
 func newOpenings(home *home) *openings {
-	return &openings{home: home, known: otter.Must(&otter.Options[string, string]{MaximumSize: maxOpenings})}
+	return &openings{home: home, known: otter.Must(&otter.Options[string, opening]{MaximumSize: maxOpenings})}
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -81,8 +86,8 @@ func openingKey(r *http.Request, repo string) string {
 }
 
 func (o *openings) capabilities(r *http.Request, key string) (*http.Response, error) {
-	capabilities, known := o.known.GetIfPresent(key)
-	if !known {
+	known, _ := o.known.GetIfPresent(key)
+	if !time.Now().Before(known.until) {
 		return o.ask(r, key)
 	}
 	again := r.Clone(context.WithoutCancel(r.Context()))
@@ -95,7 +100,7 @@ func (o *openings) capabilities(r *http.Request, key string) (*http.Response, er
 		}
 		return nil, answer.Body.Close()
 	})
-	return answerOf(r, advertisementType, capabilities), nil
+	return answerOf(r, advertisementType, known.capabilities), nil
 }
 
 // ask asks home, and remembers or forgets.
@@ -104,7 +109,8 @@ func (o *openings) ask(r *http.Request, key string) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	lasts := answer.StatusCode == http.StatusOK && answer.Header.Get(recipe.LastingHeader) != ""
+	seconds, _ := strconv.Atoi(answer.Header.Get(recipe.LastingHeader)) // With none, it does not last.
+	lasts := answer.StatusCode == http.StatusOK && seconds > 0
 	isPlain := answer.ContentLength > 0 && answer.ContentLength <= maxOpeningBytes && answer.Header.Get("Content-Encoding") == ""
 	if !lasts || !isPlain {
 		o.known.Invalidate(key)
@@ -115,6 +121,6 @@ func (o *openings) ask(r *http.Request, key string) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.known.Set(key, string(capabilities))
+	o.known.Set(key, opening{string(capabilities), time.Now().Add(time.Duration(seconds) * time.Second)})
 	return answerOf(r, advertisementType, string(capabilities)), nil
 }

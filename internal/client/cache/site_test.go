@@ -182,6 +182,7 @@ func (s *site) grow(branch string, bytes int) object.ID {
 func (s *site) open(at, token, method, path string, body []byte, header ...string) (io.ReadCloser, error) {
 	r, _ := http.NewRequest(method, "http://"+at+"/demo.git/"+path, bytes.NewReader(body))
 	r.Header.Set("Git-Protocol", "version=2")
+	r.Header.Set("User-Agent", "git/2")
 	for i := 0; i < len(header); i += 2 {
 		r.Header.Set(header[i], header[i+1])
 	}

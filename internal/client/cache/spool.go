@@ -6,15 +6,28 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 
-	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/space"
 )
 
-// A spool keeps spoolMemoryBytes in memory, or up to maxSpoolMemoryBytes if its file fails (I7). Home bounds the whole.
-var spoolMemoryBytes = limit.Of(1<<20, 1<<10)
+const (
+	// A spool keeps spoolMemoryBytes in memory, and up to spoolFileBytes more in a file (I7).
+	spoolMemoryBytes, spoolFileBytes = 1 << 20, 1 << 30
+	// If their files fail after all, the spools together have spareBytes more.
+	spareBytes = 256 << 20
+)
 
-const maxSpoolMemoryBytes = 1 << 30
+var spareInUse atomic.Int64
+
+// spoolRoom is the size of the largest recipe that home may send. It sends a plain answer in place of a larger one.
+func spoolRoom(d *disk) int64 {
+	room, err := space.Measure(d.dir)
+	if err != nil || d.failing.Load() {
+		return spoolMemoryBytes
+	}
+	return spoolMemoryBytes + min(max(room.Room(), 0), spoolFileBytes)
+}
 
 // spool is a queue of packets whose writer never waits. So home's tickets, and its refusal, never queue behind a slow client.
 type spool struct {
@@ -25,8 +38,10 @@ type spool struct {
 	mu       sync.Mutex
 	queue    []spooled
 	inMemory int
-	file     *os.File
-	inFile   int64
+	// spare is its share of spareInUse.
+	spare  int64
+	file   *os.File
+	inFile int64
 }
 
 // spooled is a packet, or else where it is in the file.
@@ -42,7 +57,10 @@ func (s *spool) push(packet []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := spooled{offset: s.inFile, bytes: len(packet)}
-	if s.inMemory < spoolMemoryBytes || s.write(packet) != nil {
+	if fits := s.inMemory < spoolMemoryBytes+int(s.spare); fits || s.write(packet) != nil {
+		if !fits && !s.takeSpare(int64(len(packet))) {
+			return refusal("this cache has just run out of room; try again")
+		}
 		next.packet, s.inMemory = bytes.Clone(packet), s.inMemory+len(packet)
 	}
 	s.queue = append(s.queue, next)
@@ -50,10 +68,12 @@ func (s *spool) push(packet []byte) error {
 	case s.ready <- struct{}{}:
 	default:
 	}
-	if s.inMemory > maxSpoolMemoryBytes {
-		return refusal("this cache has no room for the answer; tell its operator")
-	}
 	return nil
+}
+
+func (s *spool) takeSpare(bytes int64) bool {
+	s.spare += bytes
+	return spareInUse.Add(bytes) <= spareBytes
 }
 
 func (s *spool) write(packet []byte) (err error) {
@@ -95,6 +115,7 @@ func (s *spool) pop(ctx context.Context) ([]byte, error) {
 
 // close follows the last push and pop.
 func (s *spool) close() {
+	spareInUse.Add(-s.spare)
 	if s.file != nil {
 		_ = s.file.Close() // It has no name, and nothing more is read.
 	}

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -19,6 +22,21 @@ import (
 // Any client may say that it is one, and gains nothing by that.
 
 func isFromCache(r *http.Request) bool { return len(r.Header[recipe.Header]) > 0 }
+
+// capabilitiesLife is for how long a cache may repeat them, unless their token expires sooner.
+const capabilitiesLife = 7 * 24 * time.Hour
+
+// noteCache takes what a cache says of a Git request, and says whether it may repeat the answer.
+func (x *exchange) noteCache(r *http.Request, answer http.Header) {
+	x.cacheRoom, _ = strconv.ParseInt(r.Header.Get(recipe.RoomHeader), 10, 64) // With none, it gets plain answers.
+	if hasOnlyCapabilities := x.op == opAdvertiseFetch && protocol.Version(r.Header.Get("Git-Protocol")) == 2; hasOnlyCapabilities {
+		life := capabilitiesLife
+		if !x.Who.Expires.IsZero() {
+			life = min(life, x.Who.Expires.Sub(clock.Now()))
+		}
+		answer.Set(recipe.LastingHeader, strconv.Itoa(int(life.Seconds())))
+	}
+}
 
 // serveParts answers a request for parts of a recipe. The ticket is its credential.
 func (g *Gateway) serveParts(w http.ResponseWriter, r *http.Request) {

@@ -134,8 +134,8 @@ type exchange struct {
 
 	// stateless is set over HTTP, where each round of a negotiation is a request of its own.
 	stateless bool
-	// fromCache is set if a distant cache has passed the request on.
-	fromCache bool
+	// cacheRoom is what a distant cache has said that it can take of a recipe, if one has passed the request on.
+	cacheRoom int64
 	// origin is the scheme and host that the client used, if it came over HTTP.
 	origin string
 	// userAgent is the header of that name.

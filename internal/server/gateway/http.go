@@ -103,14 +103,14 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		return cmp.Or(err, route.checkService())
 	}, func(ctx context.Context) error {
 		x.out.client = paced(w, control)
-		x.stateless, x.origin, x.userAgent, x.fromCache = true, Origin(r), r.UserAgent(), isFromCache(r)
+		x.stateless, x.origin, x.userAgent = true, Origin(r), r.UserAgent()
 		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 		header["Content-Type"] = contentTypes[route.kind()]
 		if op != opPush && acceptsGzip(r) {
 			x.out.header = header
 		}
-		if x.fromCache && op == opAdvertiseFetch && protocol.Version(r.Header.Get("Git-Protocol")) == 2 {
-			header.Set(recipe.LastingHeader, "true") // It has only capabilities.
+		if isFromCache(r) {
+			x.noteCache(r, header)
 		}
 		return g.exchangeHTTP(ctx, x, r, route, control)
 	})

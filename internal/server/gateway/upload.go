@@ -119,8 +119,8 @@ func (g *Gateway) fetchRequest(x *exchange, args *protocol.FetchRequest) fetch.R
 	req := g.fetchBy(x.Call)
 	req.Args, req.Origin, req.Flush = args, x.origin, x.out.sendEarly
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) }
-	if x.fromCache && g.recipes.Works() {
-		req.Recipes = g.recipes
+	if x.cacheRoom > 0 && g.recipes.Works() {
+		req.Recipes, req.RecipeBytes = g.recipes, x.cacheRoom
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0

@@ -158,8 +158,9 @@ type Request struct {
 	Flush func() error
 	// Origin is the scheme and host by which the caller reached the cluster, if it came over HTTP.
 	Origin string
-	// Recipes is set if the caller is a distant cache, which takes a recipe in place of a long pack.
-	Recipes *recipe.Server
+	// Recipes is set if the caller is a distant cache, which takes a recipe of up to RecipeBytes in place of a long pack.
+	Recipes     *recipe.Server
+	RecipeBytes int64
 }
 
 // Served is what came of a Request.

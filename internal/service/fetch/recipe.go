@@ -9,15 +9,16 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// maxRecipeEncodedBytes bounds the entries that a recipe has in full, since a cache must take them all in at once.
-const maxRecipeEncodedBytes = 1 << 30
-
 // minRecipeBytes is the most that is sent as it is. A recipe costs a cache one more round trip if it lacks any part.
 var minRecipeBytes = limit.Of[int64](shortPackBytes, 1<<10)
 
 // isWorthRecipe is false for a pack with offsets, since few of its entries go as they are stored.
-func (p *plan) isWorthRecipe() bool {
-	isBounded := p.encodedBytes <= maxRecipeEncodedBytes && p.objects <= math.MaxUint32
+func (p *plan) isWorthRecipe(roomBytes int64) bool {
+	pieces := len(p.pieces)
+	if p.spill != nil {
+		pieces += len(p.spill.sizes) * batchPacks
+	}
+	isBounded := p.encodedBytes+recipe.MostBytes(pieces, p.copiedBytes) <= roomBytes && p.objects <= math.MaxUint32
 	return p.copiedBytes > minRecipeBytes && p.links == nil && isBounded
 }
 

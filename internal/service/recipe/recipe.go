@@ -34,7 +34,9 @@ const (
 	// Header is on each request that a cache passes on. It holds the URL at which the client reached the cache. A later
 	// format of recipe takes a header of another name, so ends that disagree fall back to plain answers.
 	Header = "Coppice-Cache"
-	// LastingHeader is on an advertisement that a cache may repeat to the same token.
+	// RoomHeader says how many bytes of a fetch's recipe the cache can take in ahead of its client.
+	RoomHeader = "Coppice-Room"
+	// LastingHeader is on an advertisement that a cache may repeat to the same token. It says for how many seconds.
 	LastingHeader = "Coppice-Lasting"
 	// LengthHeader takes the place of Content-Length if a file of Git LFS is sent as a recipe.
 	LengthHeader = "Coppice-Length"

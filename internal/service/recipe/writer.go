@@ -16,12 +16,18 @@ import (
 var (
 	// A part lies within one window, so that answers which begin or end in different places share the parts between.
 	windowBytes = limit.Of[int64](maxPartBytes, 4<<10)
-	// MinPartBytes is the least that is worth a link, and a file on the cache's disk.
-	MinPartBytes = limit.Of(512, 64)
+	// minPartBytes is the least that is worth a link, and a file on the cache's disk.
+	minPartBytes = limit.Of(512, 64)
 )
 
 // maxRanges keeps a link within maxLinkBytes, since a bound in a window takes three bytes at most.
 const maxRanges = 128
+
+// MostBytes is about the most that a recipe takes to name some ranges of a total size.
+func MostBytes(ranges int, storedBytes int64) int64 {
+	const stepBytes = 100
+	return int64(ranges*(minPartBytes+stepBytes)) + storedBytes/windowBytes*stepBytes
+}
 
 // Order describes an answer.
 type Order struct {
@@ -122,7 +128,7 @@ func (w *Writer) endPart() {
 	w.pending.bounds = part.bounds[:0]
 	switch bytes := part.bytes(); {
 	case bytes == 0 || w.err != nil:
-	case bytes >= MinPartBytes:
+	case bytes >= minPartBytes:
 		w.step(Step{Kind: Stored, Part: Part{part.key(), bytes, part.link(w.order.linkSigner(w.key))}})
 	default:
 		var data []byte
