@@ -213,6 +213,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [other-clients](other-clients.md): Comparing five libraries, and raw answers, with Git's own server.
 - [second-reading-0.5](second-reading-0.5.md): Verdicts on the new limits and the changed tests.
 - [runs-for-0.5](runs-for-0.5.md): The checks of the first fixes for 0.5, and those that failed.
+- [last-checks-for-0.5](last-checks-for-0.5.md): The checks from outside of the last work on 0.5, and what they found.
 - [written-once](written-once.md): Looking for dead and repeated code, and finding little.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.
 

@@ -84,3 +84,25 @@ Another model that wrote none of them read each change to an existing test or pr
 | `TestClientsWhoEachWaitForTheirAnswerAreNeitherShedNorStarved`, new in 0.5 | **Eased** from 4 s to 6, in a run twice as long. It gained a bound on the longest wait. |
 | `TestAPurgeNamesEveryHolderAndHarmsNoOther` and `rules.txtar`, new in 0.5 | **Eased.** The first has 16 seeds, and not 40. The second no longer checks the order and the count of the log's lines. |
 | The promise that a push is shown its own refs | **Weakened** for six to eight nodes. It and `contained` [cannot both hold there](bugs/push-across-a-cut-still-misses-its-branch.md), so this is a choice, and stays among the wrong answers. |
+
+## What had no second reader
+
+A third model, which wrote none of them, read these at f764fac7.
+
+| Where | Verdict |
+|---|---|
+| The guard on allocations | **Eased three times.** 0.4 allowed a unit 8,000 in one window. That became 9,000, then the best of five windows, and then 10,500. No one had traced the rise. |
+| The guards on calls | **Eased.** A push may make 14 calls, where 0.4 allowed 9, and a fetch 9 for 8. 38ee65d9 also raised the basic load's bound from 64 calls and 126 packets to 65 and 130, and its message does not say so. |
+| The rules' slow judge | As strict. It subtracts whole histories, which is the guide's definition, and it still judges refusals as well as acceptances. The old one blamed a sound push. |
+| `landing-bomb.txtar` | As strict. Both refusals of 0.4 had the words that it required, and it now names each. |
+| The test of earlier releases | Stricter. It requires an exit and its message, where it required a line of `status`. |
+| `trunk-shard-down.txtar` | **Still eased.** 0.4's script failed when it was run: the push uploads 27 objects for 3. |
+| `TestReadersUnderOneNameAreNoHotSpot`, the four deleted tests of listings, the gate's 6 s | As the table above says. None had been mended. |
+| `TestStrangersCannotPushOutWhatWasServed` | Stricter, by one case. |
+
+## Later changes
+
+| Commit | Verdict |
+|---|---|
+| ae1b2d9b, Raft on the calls' links | As strict. The test of a memory snapshot moved from HTTP to posts, and the cuts drop what they did. No test has a superseded process *answer* on its peer's link. |
+| 476b2279 and 7fd29042, which delete two scripts of bugs | Both scripts pass. |

@@ -1,0 +1,38 @@
+# The last checks for 0.5
+
+A model that wrote none of the server made these, with real processes. Other work kept the machine's load between 75 and 285, so no figure here is a timing.
+[The earlier checks](runs-for-0.5.md) and [the verdicts on changed tests](second-reading-0.5.md) are apart.
+
+## The scripts of earlier bugs
+
+186 scripts each show one bug of an earlier release. They had not been run whole since the index went. At f764fac7, 184 passed, and so all 13 that failed on 0.4.
+
+| Failed | Kind | Cause |
+|---|---|---|
+| A push of a million commits is refused for memory | **A regression.** The real 0.4 took it. | Ids of 32 bytes made a commit's node 504 bytes, from 432, so a million no longer fit in 448 MiB. |
+| A renamed repository's crowd is never unlisted | The mechanism has gone. | Only an administrator now unlists. The advice names the new name, which was the bug. |
+
+Three that pass were written against the index, and now test only its promise: that a commit is found by its id.
+
+## A cluster's life
+
+Five users of stock Git pushed, deleted, landed, fetched by name and by id, and ran `fetch --prune`. Each listing and advertisement was judged against what had been acknowledged:
+no own or named ref may be absent, and no tip may be old. After each stage came a mirror clone, two lean ones, and `fsck`.
+
+| At | Nodes | Stages | Result |
+|---|---|---|---|
+| f764fac7 | 3, then 6, then 3 | An upgrade from the real 0.4 with three kills, and its backup; a restore; a cut and then a death; full disks; `recover`; a rename; a revocation; a join; removals | Held |
+| f764fac7 | 6, then 9 | An upgrade after a crash; old and empty disks; cuts; `resume`; a join; removals; a restore | **Failed.** Five advertisements by a gateway in a cut-off zone lacked a name. New nodes also told callers that disks were lost "on 0001-01-01". |
+| ae1b2d9b | 6, then 9 | Those, but for the long cut and the restore | Held |
+| b1ebe2a9 | 3, and a cache | A rotten cache, a revocation, a cut, a restore, `recover`, full disks | Held |
+
+A second script sent eight kinds of clone, with Git LFS, through a cache whose disk was rotten, lost, full or tiny, and after a purge, a revocation and a restore. All were right.
+
+What the real 0.4 stored opened whole at d8f83c69: LFS, statuses, quotas, minted and revoked tokens, undo, a deleted repository, logs, a bucket and a backup.
+One check there failed, and was wrong: it asked a backup of 0.4 for callers' names, which 0.4 never saved.
+
+## The promise check
+
+| At | Nodes | Result |
+|---|---|---|
+| f764fac7 | 6, with only cuts and lost disks | All 44 rules held. `minority` judged 176 writes, and had judged none on six nodes since the index went. |
