@@ -264,3 +264,8 @@ Tokens that cannot move trunk do not read it. We meant to measure that with `--f
 | A slow shard's successor | While the leader answers pings, a node searches only after 400 ms, and ten times a second over all shards. |
 | Signs of life | Pings are spaced by the number of peers that a node waits for, or for a slow peer by the number of nodes. All dead peers share 100 dials a second. |
 | Quota levels | Nothing: one node takes a report a second from each gateway that is counting. |
+
+## Fifth round: with rows, and no index
+
+**The question.** The index made four of a push's calls, each to a node of its own, and it is gone. Rows and names took its place, and have run on 48 nodes of one machine at most.
+Do 216 machines of two cores now reach 80% of linear from nine, and what gives way first? One machine cannot run that many under load.
