@@ -269,3 +269,16 @@ Tokens that cannot move trunk do not read it. We meant to measure that with `--f
 
 **The question.** The index made four of a push's calls, each to a node of its own, and it is gone. Rows and names took its place, and have run on 48 nodes of one machine at most.
 Do 216 machines of two cores now reach 80% of linear from nine, and what gives way first? One machine cannot run that many under load.
+
+**Midway, at `32d3a8d2`, they took 14,300 pushes a second, which is 60% of linear.** The load was the fourth round's, with 64 clients a machine. Each column is one run. We lost the generators' files, so waits are the median generator's, and the rest is from the servers.
+
+| | 24 clusters of 9 | One of 216 | The same 216, at the whole target |
+|---|---|---|---|
+| Pushes a second | 24,018 | 14,300; 0.2% missed | 3,030; none missed |
+| Push p50; p99, ms | 500; 1,400 | 630; 4,200 | 140; 900 |
+| Cores of 432: Coppice; the tunnel and the rest; the hosts'; idle | 183; 116; 56; 72 | 157; 124; 65; 81 | 108; 93; 63; 161 |
+| Calls for a push, with any fetches | 14.8 | 16.8 | 41 |
+| Mean advertisement; rest of a push, ms | 284; 218 | 478; 337 | 99; 61 |
+
+The hosts took half of about twenty machines, all along. Their shards took 300 to 1,100 ms for a commit, against a mean of 60. A push now waits for its caller's rows and names as well as its branch, so it meets such a shard three times as often.
+Where a slow leader was replaced, its successor led two shards, and was then as slow. Nodes judged a peer slow, and took it back, over 14,000 times.
