@@ -18,7 +18,6 @@ import (
 
 	"coppice.dev/coppice/internal/client/backup"
 	"coppice.dev/coppice/internal/client/importer"
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -233,7 +232,7 @@ func salvageOnce(ctx context.Context, client *api.Client, path string, source *i
 		err = source.Pack(ctx, wanted.Wants, nil, wanted.Haves, send)
 	} else { // Most refs merely rest on the loss, and to run Git for each would take longest.
 		var empty bytes.Buffer
-		_ = packfile.NewWriter(object.SHA1, &empty, 0).Close() // A Buffer does not fail.
+		_ = packfile.NewWriter(source.Format, &empty, 0).Close() // A Buffer does not fail.
 		err = send(&empty)
 	}
 	if hasStatus(err, http.StatusUnprocessableEntity) {

@@ -108,7 +108,8 @@ func refLogCommand() *cobra.Command {
 			case e.Forced:
 				action = "force"
 			}
-			fmt.Fprintf(w, "%s\t%s\t%v\t%v\t%s\n", timeOr(e.Time, ""), action, e.Old, e.New, e.Pusher)
+			from, to := object.Ends(e.Old, e.New)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", timeOr(e.Time, ""), action, from, to, e.Pusher)
 		}
 	})
 }
@@ -134,7 +135,10 @@ func refRestoreCommand() *cobra.Command {
 }
 
 // showUpdate prints an update as Git gives it to a hook.
-func showUpdate(w io.Writer, u api.Update) { fmt.Fprintln(w, u.Old, u.New, u.Ref) }
+func showUpdate(w io.Writer, u api.Update) {
+	from, to := object.Ends(u.Old, u.New)
+	fmt.Fprintln(w, from, to, u.Ref)
+}
 
 // showSwap prints the answer to a compare-and-swap, which may have found nothing to do.
 func showSwap(w io.Writer, u api.Update) {

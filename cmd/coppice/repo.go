@@ -26,9 +26,10 @@ func repoCreateCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	trunk := cmd.Flags().String("trunk", "", "the `branch` that a clone checks out (default main, unless the first push is of another)")
+	format := cmd.Flags().String("object-format", "", "the `hash` that names objects, sha1 or sha256 (default that of the first push)")
 	unlist := unlistFlag(cmd)
 	return printing(cmd, func(args []string) (api.Repo, error) {
-		asked := api.NewRepo{Repo: api.Repo{Name: args[0]}, Unlist: *unlist}
+		asked := api.NewRepo{Repo: api.Repo{Name: args[0], ObjectFormat: *format}, Unlist: *unlist}
 		if cmd.Flags().Changed("trunk") {
 			asked.Trunk = fullRef(*trunk)
 		}

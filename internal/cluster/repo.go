@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
 // RepoID names a repository in keys and pack names. It is never reused.
@@ -15,6 +17,9 @@ type RepoID uint32
 type Repo struct {
 	ID   RepoID `json:"id"`
 	Name string `json:"name"`
+	// ObjectFormat never changes, except while FormatUnsettled says that the first push is to choose it.
+	ObjectFormat    object.Format `json:"object_format,omitzero"`
+	FormatUnsettled bool          `json:"format_unsettled,omitempty"`
 	// Trunk is the full name of the ref that HEAD points to.
 	Trunk string `json:"trunk"`
 	// TrunkUnsettled says that no one has chosen trunk yet, so that a push may (trunk.go).

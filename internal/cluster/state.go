@@ -99,6 +99,8 @@ type State struct {
 	// may have been undone. MarkersRestored is what Recovered was when every directory last had its marker.
 	Recovered       Epoch `json:",omitempty"`
 	MarkersRestored Epoch `json:",omitempty"`
+	// RecoveredRepos is what LastRepo was when the catalog group was last recovered. It may lack changes of those repositories.
+	RecoveredRepos RepoID `json:",omitempty"`
 	// NamesLost is when some callers' names may last have been lost, as in a recovery.
 	NamesLost time.Time `json:",omitzero"`
 	// Clashes are the first few that a recovery has left, and that only an operator can part.

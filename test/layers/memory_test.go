@@ -13,7 +13,7 @@ var uncharged = map[string][]string{
 		"api.doOnce", "api.Open", "api.ReadEvents", // These are the client's.
 		"api.UnmarshalJSON",                                 // A budget.Decoder calls it.
 		"api.blob", "gateway.serveLFS", "gateway.refuseLFS", // Each encodes one link or one message.
-		"api.write", "webhook.encode", "webhook.payload", // Each has one event.
+		"api.write", "api.MarshalJSON", "webhook.encode", "webhook.payload", // Each has one event, or one update of a ref.
 		"checks.put", "checks.decode", "webhook.decodeAccount", "webhook.save", "api.policyOf", // Each has one record of a store.
 		"api.checkRepo", // It is an administrator's.
 	},

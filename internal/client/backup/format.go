@@ -18,12 +18,13 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/transfer"
 )
 
 // A format covers all that a backup stores, the formats of packs and of the ref log included. A partial backup has one of its own,
 // since an earlier release would take it for whole, and prune the last copy of what it leaves out. So has one with rules on content,
-// which an earlier release would restore without them.
+// which an earlier release would restore without them, or with SHA-256.
 const (
 	wholeFormat   = 1
 	partialFormat = 2
@@ -202,7 +203,7 @@ func (m *manifest) write(ctx context.Context, store Store, dir string) error {
 	if len(m.LeftOut) > 0 {
 		stored.Format = partialFormat
 	}
-	if len(decodeSettings(m.Settings).ContentRules) > 0 {
+	if repo := decodeSettings(m.Settings); len(repo.ContentRules) > 0 || repo.ObjectFormat != object.SHA1 {
 		stored.Format = rulesFormat
 	}
 	if err == nil {

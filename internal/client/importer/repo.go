@@ -3,11 +3,13 @@ package importer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -40,13 +42,30 @@ func FindRepo(ctx context.Context, client *api.Client, name string) (_ api.Repo,
 	return api.Repo{}, false, err
 }
 
+// CheckFormat fails if a repository has another object format than the source that is named.
+func CheckFormat(repo api.Repo, source string, f object.Format) error {
+	if repo.ObjectFormat != "" && repo.ObjectFormat != f.String() {
+		return fmt.Errorf("the object format of %s is %v, and that of %s is %s; a repository keeps its format, so use a new one",
+			source, f, repo.Name, repo.ObjectFormat)
+	}
+	return nil
+}
+
 // ReadyRepo creates a repository if need be. The source's Head becomes its trunk, unless trunk has commits here or in the source.
+// A source that is only a Head leaves the object format to the first push.
 func ReadyRepo(ctx context.Context, client *api.Client, name string, source *Source) (api.Repo, error) {
 	repo, found, err := FindRepo(ctx, client, name)
 	if err != nil {
 		return repo, err
 	}
 	asked := api.Repo{Name: name, Trunk: source.Head}
+	if source.path != "" {
+		if err := CheckFormat(repo, source.path, source.Format); err != nil {
+			return repo, err
+		} else if !found {
+			asked.ObjectFormat = source.Format.String()
+		}
+	}
 	if !found {
 		err := client.Do(ctx, http.MethodPost, "/repos", asked, &repo)
 		return repo, err

@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
 func TestAFetchFromASilentServerEnds(t *testing.T) {
-	source, err := Create(t.Context(), t.TempDir())
+	source, err := Create(t.Context(), t.TempDir(), object.SHA1)
 	if err != nil {
 		t.Fatal(err)
 	}

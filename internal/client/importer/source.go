@@ -36,8 +36,9 @@ type Ref struct {
 // Source is a repository on this machine.
 type Source struct {
 	// Head is the branch that HEAD names, if that has commits.
-	Head string
-	Refs []Ref
+	Head   string
+	Refs   []Ref
+	Format object.Format
 
 	path string
 }
@@ -56,8 +57,9 @@ func Open(ctx context.Context, path string) (*Source, error) {
 		return nil, fmt.Errorf("%s is not a Git repository, but a folder within one; name the top folder, or check out the submodule", path)
 	case facts[0] == "true":
 		return nil, fmt.Errorf("%s is a shallow clone; run `git fetch --unshallow` there first", path)
-	case facts[1] != "sha1":
-		return nil, fmt.Errorf("%s uses %s, and Coppice keeps only SHA-1 repositories", path, facts[1])
+	}
+	if s.Format, err = object.ParseFormat(facts[1]); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return s, s.readRefs(ctx, sharedKinds...)
 }
@@ -80,12 +82,12 @@ func (s *Source) CheckWhole(ctx context.Context) error {
 var namesAPromisor = regexp.MustCompile(`(?i)^(extensions\.partialclone=|remote\.[^=]+\.(partialclonefilter=|promisor(=(true|yes|on|1))?$))`)
 
 // Create makes a bare repository, unless it is there already. It reads no refs.
-func Create(ctx context.Context, path string) (*Source, error) {
+func Create(ctx context.Context, path string, f object.Format) (*Source, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	s := &Source{path: path}
-	_, err := s.Git(ctx, nil, "", "init", "--quiet", "--bare", "--template=", "--object-format=sha1")
+	s := &Source{path: path, Format: f}
+	_, err := s.Git(ctx, nil, "", "init", "--quiet", "--bare", "--template=", "--object-format="+f.String())
 	return s, err
 }
 

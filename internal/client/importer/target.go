@@ -51,7 +51,7 @@ func (t Target) push(ctx context.Context, updates []protocol.Update, pack io.Rea
 	w := protocol.NewWriter(&commands)
 	(&protocol.PushRequest{
 		Updates: updates, Options: options,
-		Capabilities: protocol.Capabilities{"report-status", "side-band-64k", "push-options", "quiet"},
+		Capabilities: protocol.Capabilities{"report-status", "side-band-64k", "push-options", "quiet", protocol.FormatCapability(protocol.FormatOf(updates))},
 	}).Write(w)
 	if err := w.Send(); err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/git/object"
 )
 
 // loadBytes bounds what a Relay has on this machine at once, unless one file is larger.
@@ -169,7 +170,7 @@ func (r Relay) withLoad(ctx context.Context, l load, carry func(load) ([]lfs.Poi
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	repo, err := importer.Create(ctx, dir)
+	repo, err := importer.Create(ctx, dir, object.SHA1) // It will hold only pointers.
 	settings := map[string]string{
 		"remote.here.url": r.Here.URL, "remote.there.url": r.URL,
 		"lfs.storage": "lfs", "lfs.locksverify": "false", "lfs.allowincompletepush": "false",

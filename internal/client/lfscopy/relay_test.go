@@ -14,6 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/git/object"
 )
 
 func TestGitAndGitLFSSendTheUsersHeadersWithOnlyOurAuthorization(t *testing.T) {
@@ -51,7 +52,7 @@ func TestGitAndGitLFSSendTheUsersHeadersWithOnlyOurAuthorization(t *testing.T) {
 			if err := os.WriteFile(config, []byte(strings.ReplaceAll(c.config, "SERVER", server.URL)), 0o600); err != nil {
 				t.Fatal(err)
 			}
-			source, err := importer.Create(t.Context(), t.TempDir())
+			source, err := importer.Create(t.Context(), t.TempDir(), object.SHA1)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -29,20 +29,24 @@ type cache struct {
 const inUse = "in-use"
 
 // openCache takes a folder of its own, so that it can never be a repository of the user's, nor that of another running mirror.
-func openCache(ctx context.Context, dir string) (c cache, err error) {
-	c.folder, err = lockFolder(filepath.Join(dir, "coppice-mirror.git"))
+func openCache(ctx context.Context, dir string, f object.Format) (c cache, err error) {
+	name := "coppice-mirror"
+	if f != object.SHA1 {
+		name += "-" + f.String()
+	}
+	c.folder, err = lockFolder(filepath.Join(dir, name+".git"))
 	for i := 2; errors.Is(err, syscall.EWOULDBLOCK); i++ {
-		c.folder, err = lockFolder(filepath.Join(dir, fmt.Sprintf("coppice-mirror-%d.git", i)))
+		c.folder, err = lockFolder(filepath.Join(dir, fmt.Sprintf("%s-%d.git", name, i)))
 	}
 	if err != nil {
 		return c, err
 	}
 	path := c.folder.Name()
 	if _, absent := os.Stat(filepath.Join(path, inUse)); absent == nil {
-		err = recoverCache(ctx, path)
+		err = recoverCache(ctx, path, f)
 	}
 	if err = cmp.Or(err, os.WriteFile(filepath.Join(path, inUse), nil, 0o600)); err == nil {
-		c.Source, err = importer.Create(ctx, path)
+		c.Source, err = importer.Create(ctx, path, f)
 	}
 	if err != nil {
 		c.folder.Close()
@@ -67,11 +71,11 @@ func lockFolder(path string) (*os.File, error) {
 }
 
 // recoverCache removes the locks that Git left in a crash, and empties a cache that is damaged.
-func recoverCache(ctx context.Context, path string) error {
+func recoverCache(ctx context.Context, path string, f object.Format) error {
 	if err := removeFiles(path, ".lock"); err != nil {
 		return err
 	}
-	repo, damage := importer.Create(ctx, path)
+	repo, damage := importer.Create(ctx, path, f)
 	if damage == nil {
 		_, damage = repo.Git(ctx, nil, "", "fsck", "--connectivity-only")
 	}

@@ -48,6 +48,8 @@ type Mirror struct {
 	Config
 	remote remote
 	cache  cache
+	// format is that of the last listings, and so of the cache.
+	format object.Format
 	// failed says that a round has failed since the cache was last checked.
 	failed  bool
 	checked time.Time
@@ -97,7 +99,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	if !userName.MatchString(m.User) {
 		return nil, errors.New("a mirror's name is up to 40 letters, digits, dots, dashes and underscores")
 	}
-	m.cache, err = openCache(ctx, m.Dir)
+	m.cache, err = openCache(ctx, m.Dir, m.format)
 	return m, err
 }
 
@@ -135,9 +137,19 @@ func (m *Mirror) readyCache(ctx context.Context) (err error) {
 		return nil
 	}
 	m.cache.abandon()
-	m.cache, err = openCache(ctx, m.Dir)
+	m.cache, err = openCache(ctx, m.Dir, m.format)
 	if isSuspect {
 		m.failed, m.checked = false, time.Now()
+	}
+	return err
+}
+
+// useFormat changes the cache for one of another object format, if need be.
+func (m *Mirror) useFormat(ctx context.Context, f object.Format) (err error) {
+	if f != m.format {
+		m.cache.close()
+		m.format = f
+		m.cache, err = openCache(ctx, m.Dir, f)
 	}
 	return err
 }

@@ -176,7 +176,7 @@ func (r remote) list(ctx context.Context, git cache) (refs map[string]object.ID,
 		}
 	}
 	if refs, err = importer.ParseListing(tips); err != nil {
-		return nil, l, fmt.Errorf("%s does not use SHA-1, as a repository in Coppice must: %w", r.url, err)
+		return nil, l, fmt.Errorf("the listing of %s: %w", r.url, err)
 	}
 	maps.DeleteFunc(refs, func(ref string, _ object.ID) bool { return !isMirrored(ref) || strings.HasSuffix(ref, "^{}") })
 	for ref, id := range refs {

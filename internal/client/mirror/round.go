@@ -89,6 +89,19 @@ func (r *round) run(ctx context.Context) error {
 	return r.clearSkipped(ctx)
 }
 
+// followFormat takes the object format of the other side's refs, or else of this side's.
+func (r *round) followFormat(ctx context.Context, repo api.Repo) error {
+	for _, listing := range []map[string]object.ID{r.there, r.here} {
+		for _, tip := range listing {
+			if err := importer.CheckFormat(repo, r.remote.url, tip.Format()); err != nil {
+				return err
+			}
+			return r.useFormat(ctx, tip.Format())
+		}
+	}
+	return nil
+}
+
 // list reads this side first, so that a tip which a rival mirror has brought is never newer than the other side's listing.
 func (r *round) list(ctx context.Context) error {
 	repo, found, err := importer.FindRepo(ctx, r.Client, r.Repo)
@@ -104,6 +117,9 @@ func (r *round) list(ctx context.Context) error {
 		return err
 	}
 	if r.there, r.links, err = r.remote.list(ctx, r.cache); err != nil {
+		return err
+	}
+	if err := r.followFormat(ctx, repo); err != nil {
 		return err
 	}
 	r.isEmptyThere = !slices.ContainsFunc(slices.Collect(maps.Keys(r.there)), isBranch)

@@ -151,6 +151,7 @@ func (c change) leap(recoveryEpoch uint64) (change, error) {
 		return c, nil
 	}
 	c.Edited = c.Revision
+	state.RecoveredRepos = state.LastRepo
 	leapIDs(state, repoLeap)
 	state.Rows.Void() // Writers may have left these layouts for a later one.
 	c.Rows = slices.DeleteFunc(slices.Clone(c.Rows), func(r row) bool { return r.Key == settingsKey })

@@ -77,8 +77,11 @@ func (f Format) Rest(id *ID) []byte { return f.Bytes(id)[SHA1Bytes:] }
 // Append appends the Size bytes of id.
 func (f Format) Append(b []byte, id ID) []byte { return append(b, f.Bytes(&id)...) }
 
-// Digits is ID.String for an id that may be zero, and so cannot tell its own width.
-func (f Format) Digits(id ID) string { return hex.EncodeToString(f.Bytes(&id)) }
+// Ends returns the digits of the two ends of an update. One that is zero takes the width of the other.
+func Ends(from, to ID) (_, _ string) {
+	f := FormatOf(from, to)
+	return hex.EncodeToString(f.Bytes(&from)), hex.EncodeToString(f.Bytes(&to))
+}
 
 // ID returns the id with which b begins. It panics if b has fewer than Size bytes.
 func (f Format) ID(b []byte) (id ID) {

@@ -39,11 +39,13 @@ type Advertiser struct {
 	w            *Writer
 	capabilities Capabilities
 	started      bool
+	// format is the width of a zero id.
+	format object.Format
 }
 
 // NewAdvertiser starts an advertisement. HEAD, if it is listed, must come first.
 func NewAdvertiser(w *Writer, capabilities Capabilities) *Advertiser {
-	return &Advertiser{w: w, capabilities: capabilities}
+	return &Advertiser{w: w, capabilities: capabilities, format: capabilities.Format()}
 }
 
 // ResumeAdvertiser writes refs for the middle of an advertisement.
@@ -64,10 +66,14 @@ func (a *Advertiser) Ref(ref Ref) {
 // list, so that line is then a Have of no object.
 func (a *Advertiser) Absent(name string) {
 	if !a.started {
-		a.Have(object.ID{0: 1})
+		a.HaveNothing()
 	}
 	a.line(object.ID{}, name, "")
 }
+
+// HaveNothing is a Have of no object. Git before 2.43 takes it for a first line even if its own format is not the first that
+// is offered, whereas it then misreads the usual line of an empty repository.
+func (a *Advertiser) HaveNothing() { a.Have(a.format.Fill("\x01")) }
 
 // Have tells a pusher that it need not send what is reachable from id.
 func (a *Advertiser) Have(id object.ID) { a.line(id, haveName, "") }
@@ -95,7 +101,7 @@ func (a *Advertiser) End() {
 }
 
 func (a *Advertiser) line(id object.ID, name, target string) {
-	a.w.open().id(id).text(" ", name)
+	a.w.open().idOf(max(a.format, id.Format()), id).text(" ", name)
 	if !a.started {
 		a.started = true
 		a.w.text("\x00", strings.Join(a.capabilities, " "))

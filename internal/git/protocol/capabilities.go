@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
 // Capabilities are what one end offers or the other asks for, each as "name" or "name=value".
@@ -36,10 +38,22 @@ func (c Capabilities) Framing() Framing {
 	}
 }
 
-// checkObjectFormat explains to a SHA-256 client why its ids would not parse.
+// FormatCapability offers an object format, or says which is in use.
+func FormatCapability(f object.Format) string { return "object-format=" + f.String() }
+
+// Format returns the first object format that is named, or else SHA-1.
+func (c Capabilities) Format() object.Format {
+	name, _ := c.Value("object-format")
+	f, _ := object.ParseFormat(name) // What was read has passed checkObjectFormat.
+	return f
+}
+
+// checkObjectFormat explains to a client with an unknown format why its ids would not parse.
 func (c Capabilities) checkObjectFormat() error {
-	if format, ok := c.Value("object-format"); ok && format != "sha1" {
-		return malformed("this server keeps SHA-1 repositories, and yours uses %.20q", format)
+	if name, ok := c.Value("object-format"); ok {
+		if _, err := object.ParseFormat(name); err != nil {
+			return malformed("%v", err)
+		}
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
 // maxHavesBytes bounds one round of haves in version 0.
@@ -51,7 +53,13 @@ func (f *FetchRequest) ReadHaves(r *Reader) error {
 	errDone := errors.New("done") // no Flush follows it
 	err := r.message(maxHavesBytes, func(line []byte) error {
 		if digits, ok := bytes.CutPrefix(line, []byte("have ")); ok {
-			return appendID(&f.Haves, digits)
+			if err := appendID(&f.Haves, digits); err != nil {
+				return err
+			}
+			if have := f.Haves[len(f.Haves)-1]; !have.IsZero() && have.Format() != object.FormatOf(f.Wants...) {
+				return malformed("the have %s is not of the wants' object format", have)
+			}
+			return nil
 		}
 		if string(line) == "done" {
 			return errDone

@@ -98,9 +98,13 @@ func TestBadRequestsAreMalformed(t *testing.T) {
 			t.Errorf("%.60q: got %v, want %q", request, err, reason)
 		}
 	}
-	_, err := ReadPushRequest(decode([]byte(line(sha256 + " " + sha256 + " refs/heads/a\x00object-format=sha256"))))
-	if !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), "SHA-1") {
-		t.Errorf("a push of SHA-256: %v", err)
+	for update, reason := range map[string]string{
+		sha256 + " " + sha256 + " refs/heads/a\x00object-format=sha512": "sha1 and sha256",
+		strings.Repeat("0", 40) + " " + sha256 + " refs/heads/a":        "40 and 64 digits",
+	} {
+		if _, err := ReadPushRequest(decode([]byte(line(update)))); !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%q: got %v, want %q", update, err, reason)
+		}
 	}
 }
 

@@ -83,6 +83,9 @@ func (p *PushRequest) addLine(line []byte) (err error) {
 	if u.New, err = parseID(newDigits); err != nil {
 		return err
 	}
+	if len(oldDigits) != len(newDigits) {
+		return malformed("an update has ids of %d and %d digits", len(oldDigits), len(newDigits))
+	}
 	if len(name) == 0 || len(name) > 4*MaxRefNameBytes { // a refusal must be able to repeat the name
 		return malformed("a ref name has from 1 to %d bytes", MaxRefNameBytes)
 	}
@@ -95,8 +98,9 @@ func (p *PushRequest) Write(w *Writer) {
 	for _, id := range p.Shallows {
 		w.IDLine("shallow", id)
 	}
+	f := FormatOf(p.Updates)
 	for i, u := range p.Updates {
-		w.open().id(u.Old).text(" ").id(u.New).text(" ", u.Ref)
+		w.open().idOf(f, u.Old).text(" ").idOf(f, u.New).text(" ", u.Ref)
 		if i == 0 {
 			w.text("\x00", strings.Join(p.Capabilities, " "))
 		}

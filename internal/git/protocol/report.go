@@ -1,6 +1,10 @@
 package protocol
 
-import "strings"
+import (
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+)
 
 // Git shows these reasons as its own "[rejected]", with its usual advice.
 const (
@@ -48,8 +52,9 @@ func (r *Report) Write(w *Writer, asked Capabilities) {
 		w.Line("ok ", result.Ref)
 		if actual := result.Actual; v2 && actual.Ref != "" {
 			w.Line("option refname ", actual.Ref)
-			w.IDLine("option old-oid", actual.Old)
-			w.IDLine("option new-oid", actual.New)
+			f := object.FormatOf(actual.Old, actual.New)
+			w.open().text("option old-oid ").idOf(f, actual.Old).closeLine()
+			w.open().text("option new-oid ").idOf(f, actual.New).closeLine()
 		}
 	}
 	w.Flush()

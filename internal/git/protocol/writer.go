@@ -77,8 +77,11 @@ func (w *Writer) text(parts ...string) *Writer {
 	return w
 }
 
-func (w *Writer) id(id object.ID) *Writer {
-	w.buf = hex.AppendEncode(w.buf, object.SHA1.Bytes(&id))
+func (w *Writer) id(id object.ID) *Writer { return w.idOf(id.Format(), id) }
+
+// idOf is for an id that may be zero.
+func (w *Writer) idOf(f object.Format, id object.ID) *Writer {
+	w.buf = hex.AppendEncode(w.buf, f.Bytes(&id))
 	return w
 }
 

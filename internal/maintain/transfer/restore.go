@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/migrate"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/owners"
@@ -118,7 +119,14 @@ func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _
 	if err := s.rebindChanges(ctx, restore.Repo); err != nil {
 		return none, err
 	}
+	var tip object.ID
 	if repo := s.Catalog.State().RepoByID(restore.Repo); repo.Is(cluster.Restoring) {
+		if repo.FormatUnsettled { // Its first push may have come after the backup had read the settings.
+			var err error
+			if tip, err = s.Store.RefDB.AnyTip(ctx, repo.ID); err != nil {
+				return none, err
+			}
+		}
 		if s.Lister != nil && len(repo.SavedStandIns) > 0 {
 			s.Lister.RestoreStandIns(ctx, repo)
 		}
@@ -136,6 +144,9 @@ func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _
 		case state.Recovered != restore.Recovered:
 			return refusef("a shard was recovered meanwhile, and may have lost some refs; run the same command again")
 		default:
+			if !tip.IsZero() {
+				repo.SettleFormat(tip.Format())
+			}
 			repo.SavedStandIns = nil
 			state.Reveal(repo, repo.Hidden.Name, clock.Now())
 			state.Rows.Unbuilt = append(state.Rows.Unbuilt, repo.ID)

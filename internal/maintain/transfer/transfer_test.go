@@ -90,7 +90,10 @@ func TestABackupHoldsTwentyBytesOfASHA1(t *testing.T) {
 	if err := Decode(stored, &got); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("a landing is read as %v (%v)", got, err)
 	}
-	if Decode(Encode(make([]byte, 32)), new(object.ID)) == nil {
-		t.Error("an id of 32 bytes was read, which nothing can store")
+	for width, isID := range map[int]bool{19: false, 21: false, 31: false, 32: true, 33: false} {
+		var id object.ID
+		if err := Decode(Encode(bytes.Repeat([]byte{1}, width)), &id); (err == nil) != isID || isID && id != object.SHA256.Fill("\x01") {
+			t.Errorf("%d bytes were read as the id %v (%v)", width, id, err)
+		}
 	}
 }

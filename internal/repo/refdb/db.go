@@ -245,8 +245,9 @@ func (db *DB) TipsInReach(ctx context.Context, repo cluster.RepoID, refs []strin
 
 func (db *DB) tips(ctx context.Context, repo cluster.RepoID, refs []string, partial bool) []Tip {
 	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))
+	headBytes := db.HeadBytes(repo)
 	for i, ref := range refs {
-		queries[i], cached[i] = db.query(refKey(repo, ref), HeadBytes)
+		queries[i], cached[i] = db.query(refKey(repo, ref), headBytes)
 		queries[i].Partial = partial
 	}
 	tips, seen := make([]Tip, len(refs)), db.epoch()
@@ -279,7 +280,7 @@ func DecodeTip(e refstore.Entry) (Tip, error) {
 
 // List yields the refs of a range in name order. It sets the range's Kind and HeadBytes itself.
 func (db *DB) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
-	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
+	r.Kind, r.HeadBytes = refstore.KindRef, db.HeadBytes(r.Repo)
 	return tipsOf(db.store.List(ctx, r))
 }
 
@@ -308,7 +309,7 @@ func (db *DB) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, 
 func (db *DB) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]Tip, refstore.Checkpoint, error) {
-	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
+	r.Kind, r.HeadBytes = refstore.KindRef, db.HeadBytes(r.Repo)
 	entries, next, err := db.store.Changes(ctx, r, since)
 	tips := make([]Tip, len(entries))
 	for i, e := range entries {
@@ -324,7 +325,7 @@ func (db *DB) Changes(
 
 // Labelled finds refs by a label, as refstore.Store's Labelled does. Each value is enough for DecodeTip.
 func (db *DB) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
-	q.HeadBytes = HeadBytes
+	q.HeadBytes = db.HeadBytes(q.Repo)
 	return db.store.Labelled(ctx, q)
 }
 
@@ -431,7 +432,7 @@ func (db *DB) ScanAfter(ctx context.Context, repo cluster.RepoID, after string) 
 
 // ScanTips is Scan for just the refs' tips, which are far smaller.
 func (db *DB) ScanTips(ctx context.Context, repo cluster.RepoID) iter.Seq2[Tip, error] {
-	return tipsOf(db.inPages(ctx, refstore.Range{Kind: refstore.KindRef, Repo: repo, HeadBytes: HeadBytes, Limit: 16 * recordsPerPage}))
+	return tipsOf(db.inPages(ctx, refstore.Range{Kind: refstore.KindRef, Repo: repo, HeadBytes: db.HeadBytes(repo), Limit: 16 * recordsPerPage}))
 }
 
 // inPages lists all of a range, by its Limit at a time. It holds no revision of a shard while it yields.

@@ -20,8 +20,6 @@ const (
 	formatSnapshot = 5
 	// formatOwners is the first in which a ref has a list of owners.
 	formatOwners = 4
-	// HeadBytes is the part of a stored record that a listing needs.
-	HeadBytes = 2 + 2*object.SHA1Bytes
 	// recentOps is how many updates a record remembers, to resolve a swap whose reply was lost (I3).
 	recentOps = 8
 )

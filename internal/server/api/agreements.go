@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"net/http"
@@ -160,7 +161,7 @@ func (s *server) swapAgreement(ctx context.Context, r request) (Update, error) {
 	if err != nil {
 		return Update{}, err
 	}
-	if err := checkRefName(r.ref()); err != nil {
+	if err := cmp.Or(checkRefName(r.ref()), r.Repo.CheckIDs(asked.Old, asked.New)); err != nil {
 		return Update{}, err
 	}
 	if !r.Who.MayChange(r.Repo.ID, r.ref()) {

@@ -107,13 +107,19 @@ func (c NewCommit) draft(r request) (d browse.Draft, err error) {
 	case len(c.Files) == 0 || len(c.Files) > maxCommitFiles:
 		return d, invalid(`give from 1 to %d "files"`, maxCommitFiles)
 	}
-	d.Message = string(c.Message)
+	ids := []object.ID{c.Parent}
+	for _, f := range c.Files {
+		ids = append(ids, f.Submodule)
+	}
+	repo := *r.Repo
+	repo.SettleFormat(object.FormatOf(ids...)) // as the push will
+	d.Message, d.Format = string(c.Message), repo.ObjectFormat
 	d.Author, err = c.author(r)
 	d.Edits = make([]browse.Edit, len(c.Files))
 	for i := 0; i < len(c.Files) && err == nil; i++ {
 		d.Edits[i], err = c.Files[i].edit()
 	}
-	return d, cmp.Or(checkRefName(c.Ref), err)
+	return d, cmp.Or(checkRefName(c.Ref), repo.CheckIDs(ids...), err)
 }
 
 func (c NewCommit) author(r request) (string, error) {

@@ -111,7 +111,7 @@ func endEvents(w http.ResponseWriter, c *gateway.Call, problem *gateway.Problem)
 
 func (s *server) watch(ctx context.Context, r request, prefix string, from refstore.Cursor, changes chan<- watched) {
 	defer close(changes)
-	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: prefix, HeadBytes: refdb.HeadBytes}
+	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: prefix, HeadBytes: s.ObjectDB.RefDB.HeadBytes(r.Repo.ID)}
 	for change, err := range s.Watcher.Watch(ctx, asked, from) {
 		switch {
 		case errors.Is(err, refstore.ErrTooOld):

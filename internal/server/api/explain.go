@@ -14,6 +14,9 @@ func (s *server) explainRef(ctx context.Context, r request) (fetch.Explanation, 
 		if err != nil {
 			return fetch.Explanation{}, invalid("give each have as the full id of a commit")
 		}
+		if err := r.Repo.CheckIDs(id); err != nil {
+			return fetch.Explanation{}, err
+		}
 		haves = append(haves, id)
 	}
 	record, err := s.liveRecord(ctx, r)

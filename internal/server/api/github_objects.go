@@ -38,7 +38,7 @@ func (r request) pointTo(t object.Type, id object.ID) pointer {
 // find returns a tree or a blob by its id, as a Tree with a scope that holds it.
 func (r *reading) find(ctx context.Context, name string) (browse.Tree, object.Type, error) {
 	id, err := object.ParseID(name)
-	if err != nil {
+	if err = cmp.Or(err, r.Repo.CheckIDs(id)); err != nil {
 		return browse.Tree{}, 0, unprocessable("%v", err)
 	}
 	scope, err := r.gateway.Find(ctx, r.Call, r.objects, id)
@@ -129,7 +129,7 @@ var errNoTree = unprocessable("Invalid object requested. SHA must identify a com
 
 // treeNamed also returns the id that GitHub calls the tree by, which is the commit's if a commit was named.
 func (r *reading) treeNamed(ctx context.Context, name string) (browse.Tree, object.ID, error) {
-	if _, err := object.ParseID(name); err == nil {
+	if id, err := object.ParseID(name); err == nil && r.Repo.CheckIDs(id) == nil {
 		switch tree, t, err := r.find(ctx, name); {
 		case err != nil, t == object.TypeTree:
 			return tree, tree.ID, err
@@ -187,6 +187,9 @@ func (r *reading) root(ctx context.Context, t object.Type) (objectdb.Root, error
 	id, err := object.ParseID(r.http.PathValue("sha"))
 	if err != nil {
 		return objectdb.Root{}, browse.ErrNotFound
+	}
+	if err := r.Repo.CheckIDs(id); err != nil {
+		return objectdb.Root{}, err
 	}
 	root, err := browse.Root(ctx, r.objects, id)
 	if err == nil && root.Type != t {

@@ -108,8 +108,8 @@ func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r requ
 	}
 	asked.Context = cmp.Or(asked.Context, "default")
 	id, err := object.ParseID(r.http.PathValue("ref"))
-	if err != nil {
-		return unprocessable("name the commit by all 40 digits of its id")
+	if err != nil || r.Repo.CheckIDs(id) != nil {
+		return unprocessable("name the commit by all %d digits of its id", 2*r.Repo.ObjectFormat.Size())
 	}
 	if err := asked.validate(); err != nil {
 		return err

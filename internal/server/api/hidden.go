@@ -65,7 +65,8 @@ func (s *server) undeleteRepo(ctx context.Context, r request) (back Repo, _ erro
 			return conflict("another repository is now named %s; rename that one first", name)
 		}
 		state.Reveal(repo, name, clock.Now())
-		back = Repo{name, repo.Trunk}
+		back = describeRepo(repo)
+		back.Name = name
 		return nil
 	})
 	if err != nil {

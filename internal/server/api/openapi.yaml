@@ -1107,7 +1107,7 @@ components:
                     voter: { type: boolean }
                     has_data: { type: boolean }
                     problem: { type: string }
-    ID: { type: string, pattern: "^[0-9a-f]{40}$", description: An object id. Forty zeros name nothing. }
+    ID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$", description: "An object id, of 64 digits if the repository has SHA-256. All zeros name nothing." }
     Time: { type: string, format: date-time }
     Duration: { type: string, example: 7d, description: "Such as 90s, 1h30m or 7d" }
     Patterns:
@@ -1129,6 +1129,7 @@ components:
       properties:
         name: { type: string }
         trunk: { type: string, description: "If none is given it is refs/heads/main, unless the first push is of another branch" }
+        object_format: { type: string, enum: [sha1, sha256], description: "If none is given when it is created, its first push chooses" }
         unlist: { type: array, items: { type: string }, writeOnly: true, description: "Only when it is created: prefixes to unlist, such as refs/heads/agents/" }
     HiddenRepo:
       type: object

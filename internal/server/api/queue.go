@@ -136,7 +136,7 @@ func (s *server) listChanges(ctx context.Context, r request) (page Changes, _ er
 // pushedCommit takes a whole id on trust, since a change's outcome outlasts its commit.
 func (s *server) pushedCommit(ctx context.Context, r request) (object.ID, error) {
 	name := r.http.PathValue("commit")
-	if _, isShort := object.SHA1.ParseAbbreviation(name); isShort {
+	if _, isShort := r.Repo.ObjectFormat.ParseAbbreviation(name); isShort {
 		commit, err := s.commitNamed(ctx, r, name)
 		if err == nil {
 			r.http.SetPathValue("commit", commit.ID.String()) // A wait asks many times.
@@ -147,7 +147,7 @@ func (s *server) pushedCommit(ctx context.Context, r request) (object.ID, error)
 	if err != nil {
 		return id, invalid("name a change by the id of the commit that was pushed")
 	}
-	return id, nil
+	return id, r.Repo.CheckIDs(id)
 }
 
 // findChange returns the change that a request's path names.

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/server/gateway"
 )
 
@@ -19,6 +20,16 @@ type Repo struct {
 	Name string `json:"name"`
 	// Trunk is the full name of the branch that HEAD points to. It defaults to refs/heads/main.
 	Trunk string `json:"trunk,omitempty"`
+	// ObjectFormat is "sha1" or "sha256". It is empty while the first push may choose.
+	ObjectFormat string `json:"object_format,omitempty"`
+}
+
+func describeRepo(repo *cluster.Repo) Repo {
+	shown := Repo{Name: repo.Name, Trunk: repo.Trunk}
+	if !repo.FormatUnsettled {
+		shown.ObjectFormat = repo.ObjectFormat.String()
+	}
+	return shown
 }
 
 // NewRepo asks for a repository.
@@ -48,7 +59,7 @@ func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
 	repos := []Repo{}
 	for repo := range s.Catalog.State().Repos.All() {
 		if repo.Served() && r.Who.Allows(repo.ID, auth.Read) {
-			repos = append(repos, Repo{repo.Name, repo.Trunk})
+			repos = append(repos, describeRepo(repo))
 		}
 	}
 	return Repos{Repos: repos, Unconfirmed: !isCurrent}, nil
@@ -64,7 +75,10 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 		return Repo{}, invalid("%v", err)
 	}
 	repo := cluster.NewRepo(asked.Name)
-	repo.TrunkUnsettled = true
+	repo.TrunkUnsettled, repo.FormatUnsettled = true, asked.ObjectFormat == ""
+	if err := repo.ObjectFormat.UnmarshalText([]byte(cmp.Or(asked.ObjectFormat, object.SHA1.String()))); err != nil {
+		return Repo{}, invalid("%v", err)
+	}
 	for _, prefix := range asked.Unlist {
 		repo.Listing.Unlist(cluster.Unlisted{Prefix: prefix})
 	}
@@ -83,7 +97,7 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
 		return Repo{}, conflict("%v", refusal)
 	}
-	return Repo{repo.Name, repo.Trunk}, err
+	return describeRepo(&repo), err
 }
 
 // editRepo changes the request's repository, unless that has been deleted or renamed meanwhile.
@@ -140,7 +154,7 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 			repo.TrunkCopy = copied // An earlier rename's note ends here.
 		}
 		state.Serve(repo, cmp.Or(asked.Name, repo.Name))
-		changed = Repo{repo.Name, repo.Trunk}
+		changed = describeRepo(repo)
 		return nil
 	})
 	if err == nil {
@@ -159,6 +173,9 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 func (asked Repo) applyTo(state *cluster.State, repo *cluster.Repo) error {
 	if asked == (Repo{}) {
 		return invalid("give a name or a trunk")
+	}
+	if asked.ObjectFormat != "" && asked.ObjectFormat != describeRepo(repo).ObjectFormat {
+		return invalid("a repository's object format is chosen when it is created, or else by its first push")
 	}
 	if asked.Name != "" && asked.Name != repo.Name {
 		if err := cluster.CheckRepoName(asked.Name); err != nil {

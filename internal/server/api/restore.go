@@ -29,7 +29,7 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 	if err := r.decode(&asked); err != nil {
 		return Update{}, err
 	}
-	if err := checkRefName(asked.Ref); err != nil {
+	if err := cmp.Or(checkRefName(asked.Ref), r.Repo.CheckIDs(asked.To)); err != nil {
 		return Update{}, err
 	}
 	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, asked.Ref)

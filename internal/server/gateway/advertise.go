@@ -2,11 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -16,12 +17,15 @@ import (
 
 var (
 	// "atomic" is offered so that a push of one ref may ask for it, and one of several is told why not.
-	pushCapabilities = append(protocol.Capabilities{
+	ownPushCapabilities = protocol.Capabilities{
 		"report-status", "report-status-v2", "delete-refs", "side-band-64k", "quiet", "atomic", "ofs-delta",
 		"push-options",
-	}, commonCapabilities...)
+	}
+	pushCapabilities = byFormat(ownPushCapabilities)
+	// SHA-1 comes first, for the clients that know no other.
+	firstPushCapabilities = withFormat(ownPushCapabilities, object.SHA1, object.SHA256)
 	// Server options are ignored, as they are by Git's own server.
-	fetchCapabilitiesV2 = append(protocol.Capabilities{"ls-refs=unborn", fetch.CapabilityV2, "server-option"}, commonCapabilities...)
+	fetchCapabilitiesV2 = byFormat(protocol.Capabilities{"ls-refs=unborn", fetch.CapabilityV2, "server-option"})
 
 	// minCompressedRefs is the shortest listing that is worth a client's while to inflate.
 	minCompressedRefs = limit.Of(128, 1)
@@ -34,7 +38,7 @@ func (g *Gateway) advertise(ctx context.Context, x *exchange, service string, ve
 		if err := x.permits.enterNode(ctx); err != nil { // It needs no permit, but what follows does, and is not shed.
 			return err
 		}
-		protocol.WriteCapabilities(w, fetchCapabilitiesV2)
+		protocol.WriteCapabilities(w, fetchCapabilitiesV2[x.Repo.ObjectFormat])
 		return w.Send()
 	}
 	if x.stateless {
@@ -68,11 +72,18 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	if err != nil {
 		return err
 	}
+	if err := g.settleFormat(ctx, x.Call, object.ID{}); err != nil {
+		return err
+	}
 	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.PushListing, error) { return g.Lister.ForPush(ctx, x.Caller) })
 	if err != nil {
 		return err
 	}
-	advertiser := protocol.NewAdvertiser(w, pushCapabilities)
+	advertiser := protocol.NewAdvertiser(w, pushCapabilities[x.Repo.ObjectFormat])
+	if x.Repo.FormatUnsettled {
+		advertiser = protocol.NewAdvertiser(w, firstPushCapabilities)
+		advertiser.HaveNothing()
+	}
 	numbered := !x.stateless || protocol.KeepsOneIDPerName(x.userAgent) // Over SSH a client has not yet said what it is.
 	for i, commit := range listing.Haves {
 		advertiser.Have(commit)
@@ -107,7 +118,7 @@ func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.W
 	if listing.Head != nil {
 		head = listing.Head.Ref
 	}
-	capabilities := slices.Concat(fetch.CapabilitiesV0, commonCapabilities, []string{"symref=HEAD:" + head})
+	capabilities := append(withFormat(fetch.CapabilitiesV0, x.Repo.ObjectFormat), "symref=HEAD:"+head)
 	if x.stateless {
 		capabilities = append(capabilities, fetch.CapabilityV0Stateless)
 	}
@@ -120,9 +131,9 @@ func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.W
 }
 
 // listRefs answers the command "ls-refs".
-func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRefsRequest) error {
+func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRefsRequest, f object.Format) error {
 	listing, err := g.forFetch(ctx, x, req.Prefixes)
-	if err != nil {
+	if err = cmp.Or(err, refuseFormat(x.Repo, x.Repo.CheckFormat(f))); err != nil {
 		return err
 	}
 	w := protocol.NewWriter(&x.out)
@@ -146,6 +157,9 @@ func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) 
 	named := advertise.NamedRef(prefixes)
 	g.contention.beforeListing(ctx, x.Call, named)
 	if err := x.permits.enterShard(ctx, named); err != nil {
+		return advertise.FetchListing{}, err
+	}
+	if err := g.settleFormat(ctx, x.Call, object.ID{}); err != nil {
 		return advertise.FetchListing{}, err
 	}
 	before := g.Catalog.State()

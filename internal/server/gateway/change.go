@@ -114,7 +114,7 @@ func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Resu
 		if results[i].Err == nil && results[i].Old == results[i].New { // With no swap, it was only a read.
 			results[i].Err = g.Confirm(ctx, c)
 		}
-		if ch.updates[i].Old == advertise.UnreadID && push.ReasonOf(results[i].Err) == push.Stale {
+		if ch.updates[i].Old == advertise.UnreadID(c.Repo.ObjectFormat) && push.ReasonOf(results[i].Err) == push.Stale {
 			results[i].Err = errWasUnread
 		}
 		results[i].Err = withCause(ctx, results[i].Err)
@@ -138,6 +138,9 @@ func (g *Gateway) updateAllowed(ctx context.Context, p *permits, ch change, resu
 	}
 	g.Lander.GiveWay(ctx, p.call.Repo, ch.updates) // It waits before it takes any of the node's permits.
 	if err := ch.admit(ctx, p, results); err != nil {
+		return err
+	}
+	if err := g.settleByPush(ctx, p.call, ch.updates, results); err != nil {
 		return err
 	}
 	if p.call.Who.Access != auth.Admin {
@@ -186,7 +189,7 @@ func (ch *change) check(c *Call, u protocol.Update) error {
 	if landing {
 		u.Ref = cluster.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
 	}
-	if err := ch.options.check(landing); err != nil {
+	if err := cmp.Or(c.Repo.CheckIDs(u.Old, u.New), ch.options.check(landing)); err != nil {
 		return err
 	}
 	switch {

@@ -18,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/quota"
-	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/activity"
@@ -52,9 +51,6 @@ const (
 // maxDiscardedBytes bounds what is read of a push that has been refused. It is well above the size
 // limit of a pack, so that the author of an oversized one is told of that limit.
 const maxDiscardedBytes = 64 << 30
-
-// commonCapabilities are offered by both services, in both versions of the protocol.
-var commonCapabilities = protocol.Capabilities{"object-format=sha1", "agent=coppice"}
 
 // Config is what a Gateway stands on.
 type Config struct {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -87,6 +88,9 @@ func problemFrom(err error) *Problem {
 	}
 	if refusal, ok := errors.AsType[browse.Refusal](err); ok {
 		return &Problem{http.StatusUnprocessableEntity, refusal.Error()}
+	}
+	if wrong, ok := errors.AsType[*cluster.FormatError](err); ok {
+		return &Problem{http.StatusUnprocessableEntity, wrong.Error()}
 	}
 	if exceeded, ok := errors.AsType[*quota.Exceeded](err); ok {
 		return &Problem{http.StatusTooManyRequests, exceeded.Error()}

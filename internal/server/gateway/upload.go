@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -20,12 +22,17 @@ var errGlobInLastPlace = Problemf(http.StatusConflict, "not every ref that your 
 // errUnread answers a partial clone that asks for a tip which its push was shown, and which is no tip.
 var errUnread = Problemf(http.StatusConflict, "the shard of the ref that you are pushing cannot be reached; try again shortly")
 
-// refuseStandIns spares a search for an id that an advertisement has in place of a tip.
-func refuseStandIns(args *protocol.FetchRequest) error {
+// checkIDs refuses those of the wrong format, and spares a search for one that an advertisement has in place of a tip.
+func checkIDs(repo *cluster.Repo, args *protocol.FetchRequest) error {
+	for _, ids := range [...][]object.ID{args.Wants, args.Haves, args.Shallows} {
+		if err := repo.CheckIDs(ids...); err != nil {
+			return refuseFormat(repo, err)
+		}
+	}
 	switch {
-	case slices.Contains(args.Wants, advertise.CanaryID):
+	case slices.Contains(args.Wants, advertise.CanaryID(repo.ObjectFormat)):
 		return errGlobInLastPlace
-	case slices.Contains(args.Wants, advertise.UnreadID):
+	case slices.Contains(args.Wants, advertise.UnreadID(repo.ObjectFormat)):
 		return errUnread
 	}
 	return nil
@@ -48,7 +55,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := g.endRequest(x); err != nil {
 			return err
 		}
-		return g.listRefs(ctx, x, req)
+		return g.listRefs(ctx, x, req, command.Capabilities.Format())
 	case "fetch":
 		args, err := command.Fetch()
 		if err != nil {
@@ -57,7 +64,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := g.endRequest(x); err != nil {
 			return err
 		}
-		if err := refuseStandIns(args); err != nil {
+		if err := checkIDs(x.Repo, args); err != nil {
 			return err
 		}
 		if err := g.Vouch(ctx, x.Call); err != nil { // Caches may have all that it asks for.
@@ -93,7 +100,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil || len(args.Wants) == 0 {
 		return ignoreEOF(cutShort(err))
 	}
-	if err := refuseStandIns(args); err != nil {
+	if err := checkIDs(x.Repo, args); err != nil {
 		return err
 	}
 	if err := cmp.Or(x.Recheck(), g.Vouch(ctx, x.Call)); err != nil {

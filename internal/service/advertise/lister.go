@@ -134,7 +134,8 @@ func newRepoState(repo *cluster.Repo, minCeiling int) *repoState {
 
 // governs reports whether the state was made for a repository's present name and policy.
 func (s *repoState) governs(repo *cluster.Repo) bool {
-	return s.ID == repo.ID && s.Name == repo.Name && s.Trunk == repo.Trunk && s.Listing.Equal(&repo.Listing)
+	isSameRepo := s.ID == repo.ID && s.Name == repo.Name && s.ObjectFormat == repo.ObjectFormat
+	return isSameRepo && s.Trunk == repo.Trunk && s.Listing.Equal(&repo.Listing)
 }
 
 // stateOf goes by the latest policy, so that a request which began under an earlier one cannot bring that back.

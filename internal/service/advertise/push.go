@@ -1,7 +1,6 @@
 package advertise
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -20,7 +19,7 @@ import (
 
 // UnreadID is the id with which a push is shown a ref that could not be read. Left out, the ref would pass for absent, and
 // `git push origin :` would succeed without it. No client has this id and no ref is ever at it, so a push of the ref fails.
-var UnreadID = object.SHA1.ID(bytes.Repeat([]byte{0xff}, object.SHA1Bytes))
+func UnreadID(f object.Format) object.ID { return f.Fill("\xff") }
 
 // PushListing is what a pusher is shown.
 type PushListing struct {
@@ -141,7 +140,7 @@ func (v *Lister) show(ctx context.Context, s *repoState, p *pusher) (got shown, 
 	}
 	// Shards are done without so that pushes to the others can go on. If there are no others, Git would only blame a rival.
 	if shards := v.catalog.State().ShardsInUse(); err == nil && !slices.ContainsFunc(shards, func(id cluster.ShardID) bool { return !v.isDown(id) }) {
-		if slices.ContainsFunc(got.tips, func(tip refdb.Tip) bool { return tip.ID == UnreadID }) {
+		if slices.ContainsFunc(got.tips, func(tip refdb.Tip) bool { return tip.ID == UnreadID(s.ObjectFormat) }) {
 			return shown{}, refstore.ErrUnavailable
 		}
 	}
@@ -268,7 +267,7 @@ func (s *repoState) showable(tips []refdb.Tip, expected []string) []refdb.Tip {
 		}
 		if tip.Err != nil && (tip.Ref == s.Trunk || contains(expected, tip.Ref)) {
 			unread.Inc()
-			tips[i] = refdb.Tip{Ref: tip.Ref, ID: UnreadID}
+			tips[i] = refdb.Tip{Ref: tip.Ref, ID: UnreadID(s.ObjectFormat)}
 		}
 	}
 	return existing(tips)

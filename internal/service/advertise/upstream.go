@@ -25,7 +25,7 @@ import (
 const maxBelowUpstream = 128
 
 // CanaryID is the id of the canary in a fetch's listing. No object has it.
-var CanaryID = object.SHA1.ID([]byte(canaryName))
+func CanaryID(f object.Format) object.ID { return f.Fill(canaryName) }
 
 // hasUsed reports whether a prefix is the whole name of a ref that the caller has pushed or named, and so may be their upstream.
 // If that cannot be told, the prefix passes for a glob, which only lists more.
@@ -68,7 +68,7 @@ func (v *Lister) belowUpstream(
 	}
 	isCutShort := errors.Is(err, context.Canceled) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrTooMany)
 	if isCutShort {
-		return append(tips, refdb.Tip{Ref: prefix + "-" + canaryName, ID: CanaryID}), ctx.Err()
+		return append(tips, refdb.Tip{Ref: prefix + "-" + canaryName, ID: CanaryID(s.ObjectFormat)}), ctx.Err()
 	}
 	return tips, err
 }

@@ -254,7 +254,7 @@ func names(tips iter.Seq2[refdb.Tip, error]) (refs []string, _ error) {
 		if err != nil {
 			return refs, err
 		}
-		if tip.ID == UnreadID {
+		if tip.ID == UnreadID(object.SHA1) {
 			tip.Ref += "?"
 		}
 		refs = append(refs, strings.TrimPrefix(tip.Ref, branches))

@@ -68,12 +68,17 @@ func Commit(ctx context.Context, r *objectdb.Reader, name string) (root objectdb
 }
 
 func rootNamed(ctx context.Context, r *objectdb.Reader, name string) (objectdb.Root, error) {
-	if id, err := object.ParseID(name); err == nil {
+	id, err := object.ParseID(name)
+	wrongFormat := r.Repo.CheckIDs(id)
+	if err == nil && wrongFormat == nil {
 		return Root(ctx, r, id)
 	}
 	record, err := Ref(ctx, r, meanings(r.Repo.Trunk, name)...)
-	if short, isShort := object.SHA1.ParseAbbreviation(name); isShort && errors.Is(err, ErrNotFound) {
+	if short, isShort := r.Repo.ObjectFormat.ParseAbbreviation(name); isShort && errors.Is(err, ErrNotFound) {
 		return abbreviated(ctx, r, short)
+	}
+	if errors.Is(err, ErrNotFound) && wrongFormat != nil {
+		err = wrongFormat
 	}
 	if err != nil {
 		return objectdb.Root{}, err

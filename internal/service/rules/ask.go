@@ -50,6 +50,15 @@ type Question struct {
 	Pack []byte `json:"pack,omitempty"`
 }
 
+// written gives a zero Before the width of After.
+func (q Question) written() any {
+	before, _ := object.Ends(q.Before, q.After)
+	return struct {
+		Question
+		Before string `json:"before"`
+	}{q, before}
+}
+
 // AskedCommit is one commit of a Question.
 type AskedCommit struct {
 	ID        object.ID   `json:"id"`
@@ -88,7 +97,7 @@ func (s Set) Ask(ctx context.Context, keys auth.Keys, q Question, u *Update) ([]
 		asking.Go(func() error {
 			q := q
 			q.Rule = rule.Name
-			body, err := budget.Marshal(ctx, q)
+			body, err := budget.Marshal(ctx, q.written())
 			if err == nil {
 				found[i] = ask(waiting, keys, rule, q, body)
 			}

@@ -92,13 +92,13 @@ type walk struct {
 
 // addCommits lists what the new tip has and the old one lacks, parents first. A new ref is compared with trunk, and a tag lists none.
 func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, e event) error {
-	tip, err := browse.Commit(ctx, r, p.After.String())
+	tip, err := browse.Commit(ctx, r, p.After)
 	if err != nil {
 		return err
 	}
 	w := walk{push: p, borrowed: e.detail, trunkUnread: refdb.HasMark(e.options, refdb.TrunkUnread), seen: map[object.ID]bool{}}
 	w.chosenTrunk = refdb.ComingTrunkIn(e.options)
-	addsOne := len(tip.Parents) == 1 && tip.Parents[0] == p.Before
+	addsOne := len(tip.Parents) == 1 && tip.Parents[0] == e.old
 	if p.Ref != r.Repo.TrunkAt(e.time) {
 		isOwn := tip.Line.Ref == p.Ref && !w.trunkUnread
 		if err := w.readTrunk(ctx, r, e.time, addsOne && isOwn); err != nil {
@@ -113,7 +113,7 @@ func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, e event) erro
 		p.Commits = append(p.Commits, p.HeadCommit)
 		return nil
 	case !p.Created:
-		if w.before, err = browse.Commit(ctx, r, p.Before.String()); err != nil {
+		if w.before, err = browse.Commit(ctx, r, p.Before); err != nil {
 			return err
 		}
 	}

@@ -54,8 +54,8 @@ type user struct {
 
 type push struct {
 	Ref        string    `json:"ref"`
-	Before     object.ID `json:"before"`
-	After      object.ID `json:"after"`
+	Before     string    `json:"before"`
+	After      string    `json:"after"`
 	Created    bool      `json:"created"`
 	Deleted    bool      `json:"deleted"`
 	Forced     bool      `json:"forced"`
@@ -108,12 +108,13 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 		}
 		return []byte(all.encode()), err
 	}
+	before, after := object.Ends(e.old, e.new)
 	p := push{
-		Ref: e.ref, Before: e.old, After: e.new, Created: e.old.IsZero(), Deleted: e.new.IsZero(), Forced: e.forced,
-		Compare: page + "/compare/" + e.old.String() + "..." + e.new.String(), Commits: []*commit{}, Pusher: common.Sender, envelope: common,
+		Ref: e.ref, Before: before, After: after, Created: e.old.IsZero(), Deleted: e.new.IsZero(), Forced: e.forced,
+		Compare: page + "/compare/" + before + "..." + after, Commits: []*commit{}, Pusher: common.Sender, envelope: common,
 	}
 	if p.Created {
-		p.Compare = page + "/commit/" + e.new.String()
+		p.Compare = page + "/commit/" + after
 	}
 	if !p.Deleted {
 		if err := p.read(ctx, patient, func(ctx context.Context) error { return p.addCommits(ctx, r, e) }); err != nil {
