@@ -67,7 +67,8 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [named-prefixes](named-prefixes.md): No token chooses what is hidden.
 - [unlisting-by-hand](unlisting-by-hand.md): Only an administrator unlists.
 - [exact-listings](exact-listings.md): Showing a caller all of its refs, in the simple form.
-- [names](names.md): Callers' names on their shard's members, with quorums and no log.
+- [names](names.md): Callers' names on their shard's members, with quorums and no log. It was replaced.
+- [names-in-the-log](names-in-the-log.md): Callers' names as sets beside their rows.
 - [rows](rows.md): Keeping a caller's tips in two slots.
 
 ## Fetches

@@ -1,5 +1,7 @@
 # Callers' names
 
+This design was built, and then replaced by [names in the log](names-in-the-log.md). Its code is in f764fac7.
+
 ## Problem
 
 The refs that a caller had fetched by name were in the index, a second replicated store with sloppy quorums. Git prunes what it is not listed, so each lost name was a wrong answer.

@@ -174,6 +174,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		running.Go(func() { w.repeat(ctx, "expire_leases", s.expireLeases) })
 		running.Go(func() { w.repeat(ctx, "expire_notes", s.expireNotes) })
 		running.Go(func() { w.repeat(ctx, "settle_rows", s.settleRows) })
+		running.Go(func() { w.repeat(ctx, "forget_names", s.forgetNames) })
 		if w.Webhooks != nil {
 			running.Go(func() { w.Webhooks.Run(ctx, shard) })
 		}

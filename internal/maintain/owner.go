@@ -26,6 +26,8 @@ type shardOwner struct {
 	round     round
 	// sweptBefore is a layout before which the shard has no rows.
 	sweptBefore cluster.Epoch
+	// namesDue is when forgetNames next has work.
+	namesDue time.Time
 	// forBucket is what the last scan left for the bucket's owner.
 	forBucket atomic.Pointer[[]*refdb.Record]
 	// movables is what the last scan left for the mover.

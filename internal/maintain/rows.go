@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/owners"
 )
 
@@ -31,4 +32,18 @@ func (s *shardOwner) settleRows(ctx context.Context) (time.Duration, error) {
 		return eager.tick() / 2, err
 	}
 	return s.pace().tick() / 2, err
+}
+
+// A name goes once it has not been used for idleNameAge, if its ref is gone. A shard looks for those every forgetNamesEvery.
+const idleNameAge, forgetNamesEvery = 90 * 24 * time.Hour, 24 * time.Hour
+
+func (s *shardOwner) forgetNames(ctx context.Context) (time.Duration, error) {
+	if s.namesDue.IsZero() { // It is no work for a start or a failover.
+		s.namesDue = time.Now().Add(forgetNamesEvery / 2)
+	}
+	if early := time.Until(s.namesDue); early > 0 {
+		return early, nil
+	}
+	s.namesDue = time.Now().Add(forgetNamesEvery)
+	return forgetNamesEvery, owners.Names{DB: s.ObjectDB.RefDB}.ForgetIdle(ctx, s.shard, clock.Earliest().Add(-idleNameAge))
 }

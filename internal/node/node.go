@@ -316,11 +316,6 @@ func (n *node) awaitGroups(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	// Refs are served meanwhile, so callers' names are not waited for if they are many, or a member that has them has just failed.
-	brief, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
-	defer cancel()
-	for slices.ContainsFunc(n.host.Members(), (*etcdgroup.Member).IsFilling) && wait.For(brief, readyPoll) {
-	}
 	return ctx.Err()
 }
 

@@ -47,7 +47,6 @@ func (n *node) startRefs(context.Context) error {
 	})
 	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
 	server.Consumers = []refstore.Consumer{{Name: webhook.Consumer, Take: n.enqueueEvents}}
-	server.NamesDir, server.Refs = n.path("names"), n.refs
 	n.shardServer.Store(server)
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup

@@ -25,8 +25,8 @@ type costs map[string]int
 // What an agent's commands may cost on 12 nodes, through a gateway that stores nothing and has no other client to share
 // a call with. Lower a figure when a change saves something, and raise one only on purpose.
 var (
-	pushCalls  = costs{"refs.names": 1, "refs.member_names": 1, "cache": 2, "refs.read": 4, "refs.terms": 4, "push.apply": 1, "refs.swap": 1}
-	fetchCalls = costs{"refs.names": 1, "refs.member_names": 2, "refs.read": 3, "refs.terms": 3}
+	pushCalls  = costs{"cache": 2, "refs.read": 4, "refs.terms": 4, "push.apply": 1, "refs.swap": 1}
+	fetchCalls = costs{"refs.merge": 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches. They take about 9,300, 1,300 and 4,100.
 	unitMemory = costs{allocations: 10500, allocatedKB: 1500, gatewayAllocations: 4500}
 )

@@ -59,9 +59,9 @@ var bugs = []struct {
 		func(*simulation.Cluster) { time.Sleep(10 * simulation.Grace) }, []string{"owned"},
 	},
 	{
-		"names-not-copied", // A member with an empty disk vouches for callers' names.
-		simulation.Config{Rate: 5, Edits: edit("store/refstore/shards/replica", "names_upkeep.go", "err = r.catchUpNames(ctx)", "err = nil")},
-		wipeInTurn, []string{"named"},
+		"early-name", // A leader that has waited in vain for its quorum says that a name is remembered.
+		simulation.Config{Edits: edit("store/refstore/shards/replica", "merge.go", "p.err != nil || p.reply.Verdict == proto.Applied", "true")},
+		ofLeaders(simulation.Isolate), []string{"named"},
 	},
 	{
 		"tables-not-scanned", // A member with an empty disk takes its empty tables for complete.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/repo/owners"
 )
 
 func TestARestoredRepositoryHasItsCallersNamesInOrder(t *testing.T) {
@@ -15,17 +15,21 @@ func TestARestoredRepositoryHasItsCallersNamesInOrder(t *testing.T) {
 	for i := range 1500 {
 		refs = append(refs, fmt.Sprint("refs/heads/\xff", i))
 	}
-	callers := []refstore.Caller{{User: "ann", Credential: "laptop"}, {User: "ann", Credential: "key"}, {User: "\nstand-ins"}}
-	for _, who := range callers {
+	callers := []owners.Namer{{User: "ann", Credential: "laptop"}, {User: "ann", Credential: "key"}, {User: "\nstand-ins"}}
+	for i := range 300 { // They fill more than a page.
+		callers = append(callers, owners.Namer{User: fmt.Sprint(i % 2 * i), Credential: fmt.Sprint(i)})
+	}
+	refsOf := func(i int) []string { return refs[:max(len(refs)>>i, 2)] }
+	for i, who := range callers {
 		who.Repo = w.Repo.ID
-		must(w.Refs.Remember(t.Context(), who, refs, len(refs)))
+		must(owners.Names{DB: w.Store.RefDB}.Remember(t.Context(), who, refsOf(i), len(refs)))
 	}
 	w.backup(store)
 	restored := w.restore(store)
-	for _, who := range callers {
+	for i, who := range callers {
 		who.Repo = restored.Repo.ID
-		found := must(restored.Refs.Recall(t.Context(), refstore.NameQuery{Caller: who, Own: 2 * len(refs)}))
-		if !slices.EqualFunc(found.Names, refs, func(n refstore.Name, ref string) bool { return n.Ref == ref }) {
+		found := must(owners.Names{DB: restored.Store.RefDB}.Recall(t.Context(), owners.NameQuery{Namer: who, Own: 2 * len(refs)}))
+		if !slices.EqualFunc(found.Names, refsOf(i), func(n owners.Name, ref string) bool { return n.Ref == ref }) {
 			t.Errorf("%+v has %d names, or has them in another order", who, len(found.Names))
 		}
 	}

@@ -30,11 +30,6 @@ func (c *Catalog) NoteRecovery(ctx context.Context, id cluster.ShardID, recovery
 	return c.State(), err
 }
 
-// NoteNamesLost records that some callers' names may be gone, so that gateways tell them.
-func (c *Catalog) NoteNamesLost(ctx context.Context) error {
-	return c.Update(ctx, func(s *cluster.State) error { s.NamesLost = clock.Now(); return nil })
-}
-
 // NoteLoss records how many slots a recovered shard has found lost, and reports whether it may serve without them.
 func (c *Catalog) NoteLoss(ctx context.Context, id cluster.ShardID, found cluster.SlotLoss) (bool, error) {
 	if found.Slots == 0 {

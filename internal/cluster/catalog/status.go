@@ -277,9 +277,6 @@ func (a *Agent) groupStatus(ctx context.Context, way rpc.Caller, known *replica,
 		if report.Phase == etcdgroup.Hindered {
 			report.Phase = etcdgroup.Inspecting // The API has no other word for it, and its problem says the rest.
 		}
-		if report.Phase == etcdgroup.Serving && report.Filling {
-			report.Phase, report.Problem = etcdgroup.CatchingUp, "it serves refs, and is copying callers' names from the other members"
-		}
 		status.Members = append(status.Members, MemberStatus{
 			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
 			Voter:   slices.ContainsFunc(reports.Members().Voters(), func(member etcdgroup.MemberInfo) bool { return member.Addr == addr }),

@@ -82,8 +82,6 @@ type startOptions struct {
 	seat *seat
 	// alone makes the member the whole group, at an operator's command.
 	alone bool
-	// onTrust means that it starts without some voter, since an operator has said that it may.
-	onTrust bool
 	// admitted means that the mark is from a leader, which has judged the disk.
 	admitted bool
 	mark     watermark
@@ -119,7 +117,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
-	e.public = &Server{e: e, host: m.host, onTrust: how.onTrust || how.alone}
+	e.public = &Server{e: e, host: m.host}
 	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits), m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
 	e.interceptMessages(m, how)

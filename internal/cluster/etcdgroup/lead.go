@@ -204,7 +204,7 @@ func (m *Member) reconcile(ctx context.Context, e *engine) error {
 		wanted := plan.has(member.Addr)
 		awaitsVote := wanted && member.Learner
 		switch {
-		case awaitsVote && m.canVote(ctx, e, member) && !m.awaitsFilling(ctx, e) && e.adopt(ctx, plan):
+		case awaitsVote && m.canVote(ctx, e, member) && e.adopt(ctx, plan):
 			m.log.Info("giving a new member its vote", "member", member.Addr)
 			if err := changeMembers(ctx, e, e.PromoteMember, member.ID); err != nil || !e.leads() {
 				return err

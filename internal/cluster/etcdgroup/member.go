@@ -50,8 +50,6 @@ type Member struct {
 	yielded bool
 	// steppedOut means that it ended for want of room.
 	steppedOut atomic.Bool
-	// fills is set by ExpectFilling, and left once the member has been removed.
-	fills, left atomic.Bool
 
 	cancel       context.CancelFunc
 	done         chan struct{}
@@ -188,7 +186,6 @@ func (m *Member) live(ctx context.Context) {
 		how, err := m.rejoin(ctx)
 		if errors.Is(err, errRemoved) {
 			m.log.Info("this node has left the group", "reason", err)
-			m.left.Store(true)
 			return
 		}
 		if err == nil {
@@ -244,7 +241,7 @@ func (m *Member) report() Report {
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Unfit: e.unfit.Load(), HasServed: m.hasServed.Load(),
 		Building: e.building.Load(),
 		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(), CutFrom: report.CutFrom,
-		Progress: e.progress(), Filling: m.IsFilling(),
+		Progress: e.progress(),
 	}
 	report.Membership = latest(report.Membership, known) // It may have yet to apply what it knew when it rejoined.
 	if e.keeper.failed.Load() {                          // Its log may end in entries whose sideloads it could not keep.

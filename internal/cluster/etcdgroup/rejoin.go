@@ -133,7 +133,6 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	}
 	leaderless := verdict.Step == Start || verdict.Step == StartOnTrust
 	if leaderless && err == nil {
-		how.onTrust = verdict.Jump > 0
 		err = m.noteRestart(ctx, reports, verdict.Jump)
 	}
 	if verdict.Jump > 0 && err == nil {

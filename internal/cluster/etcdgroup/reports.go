@@ -38,8 +38,6 @@ type Report struct {
 	Unfit bool `json:",omitempty"`
 	// Building members can lead, but cannot yet answer everything. So they wait for their turn.
 	Building bool `json:",omitempty"`
-	// Filling members have yet to be sure of what their user keeps beside the log (filling.go).
-	Filling bool `json:",omitempty"`
 	// HasServed means that the member has served from this disk since its node started.
 	HasServed bool `json:",omitempty"`
 	Progress
@@ -183,7 +181,7 @@ func (s Reports) plan() (known Plan) {
 func (s Reports) Matches(plan Plan) bool {
 	members := s[s.Leader()].Members
 	return len(members) == len(plan.Peers) && !slices.ContainsFunc(members, func(member MemberInfo) bool {
-		return member.Learner || !plan.has(member.Addr) || s[member.Addr].Phase != Serving || s[member.Addr].Filling
+		return member.Learner || !plan.has(member.Addr) || s[member.Addr].Phase != Serving
 	})
 }
 

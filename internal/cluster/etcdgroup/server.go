@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -50,8 +49,6 @@ type Server struct {
 	host *Host
 	// recoveryEpoch is that of Raft's term as the member began to serve. See appliedTerm for why etcd's will not do.
 	recoveryEpoch uint64
-	onTrust       bool
-	filled        atomic.Bool
 }
 
 // ID returns this member's ID.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/repo/owners"
 )
 
 // A caller's sets in the old index were named by its user name, a NUL and its credential, which is empty in those that
@@ -27,7 +27,7 @@ func isPushed(kind byte, e oldEntry) bool {
 	return (kind == kindView || kind == kindHint) && e.value == "p"
 }
 
-// keepNames moves the refs that each caller has fetched by name to the members of its shard. It follows declareFleets.
+// keepNames moves the refs that each caller has fetched by name to its homes. It follows declareFleets.
 func keepNames(ctx context.Context, s Stores) error {
 	credentials := map[string]*auth.Credential{}
 	for _, c := range s.Catalog.Credentials() {
@@ -47,7 +47,7 @@ func keepNames(ctx context.Context, s Stores) error {
 	}
 	return s.scanOldIndex(ctx, string([]byte{kindView, kindHint}), func(ctx context.Context, sets []oldSet) error {
 		for names := range slices.Chunk(namesIn(slices.DeleteFunc(sets, isFleetsView)), namesPerLoad) {
-			if err := s.ObjectDB.RefDB.Names().LoadNames(ctx, names); err != nil {
+			if err := (owners.Names{DB: s.ObjectDB.RefDB}).Load(ctx, names); err != nil {
 				return err
 			}
 		}
@@ -56,24 +56,24 @@ func keepNames(ctx context.Context, s Stores) error {
 }
 
 // namesIn gives a name to the user as a whole only if none of its credentials has it.
-func namesIn(sets []oldSet) (names []refstore.Name) {
-	ofCredentials := map[refstore.Name]bool{}
-	ofUser := func(n refstore.Name) refstore.Name {
-		return refstore.Name{Caller: refstore.Caller{Repo: n.Repo, User: n.User}, Ref: n.Ref}
+func namesIn(sets []oldSet) (names []owners.Name) {
+	ofCredentials := map[owners.Name]bool{}
+	ofUser := func(n owners.Name) owners.Name {
+		return owners.Name{Namer: owners.Namer{Repo: n.Repo, User: n.User}, Ref: n.Ref}
 	}
 	for _, set := range sets {
 		user, credential, _ := strings.Cut(set.name, "\x00")
 		if user == "" || credential == pushedSuffix {
 			continue
 		}
-		who := refstore.Caller{Repo: set.repo, User: user, Credential: strings.TrimSuffix(credential, fetchedSuffix)}
+		who := owners.Namer{Repo: set.repo, User: user, Credential: strings.TrimSuffix(credential, fetchedSuffix)}
 		for _, e := range set.entries {
-			name := refstore.Name{Caller: who, Ref: strings.TrimSuffix(e.member, tentativeSuffix), Stamp: e.stamp.UnixMicro()}
+			name := owners.Name{Namer: who, Ref: strings.TrimSuffix(e.member, tentativeSuffix), Stamp: e.stamp.UnixMicro()}
 			if strings.HasPrefix(name.Ref, "refs/") {
 				names = append(names, name)
 				ofCredentials[ofUser(name)] = ofCredentials[ofUser(name)] || who.Credential != ""
 			}
 		}
 	}
-	return slices.DeleteFunc(names, func(n refstore.Name) bool { return n.Credential == "" && ofCredentials[ofUser(n)] })
+	return slices.DeleteFunc(names, func(n owners.Name) bool { return n.Credential == "" && ofCredentials[ofUser(n)] })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -52,14 +54,18 @@ func writeOld(t *testing.T, on []*nodestest.Node, kind byte, repo uint32, name s
 }
 
 func (c oldCluster) names(t *testing.T) (all []string) {
-	for last := (refstore.Name{Caller: refstore.Caller{Repo: 1}}); ; {
-		page, err := c.shards.Refs.NamesAfter(t.Context(), last)
+	for after := []byte(nil); ; {
+		page, err := owners.Names{DB: c.stores.ObjectDB.RefDB}.Save(t.Context(), 1, after)
 		if err != nil || len(page) == 0 {
-			return all
+			return slices.Sorted(slices.Values(all))
 		}
-		for _, last = range page {
-			all = append(all, fmt.Sprintf("%s/%s %s", last.User, last.Credential, last.Ref))
+		for _, set := range page {
+			who := strings.Join(strings.Split(string(set.Key), "\x00")[1:], "/")
+			for _, name := range refstore.DecodeMembers(set.Value, len(set.Value)) {
+				all = append(all, who+" "+name.Text)
+			}
 		}
+		after = page[len(page)-1].Key
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // The rows move to a new layout when the failure domains have changed, and after a recovery or an upgrade:
 //
 //	add      writers keep the new layout too, and the policy watermark stops those that have not heard
-//	build    each owner's rows come from the owner tables
+//	build    each owner's rows come from the owner tables, and its names from its other homes
 //	switch   readers believe the new layout, and the watermark tells those that have not heard
 //	drop     writers leave the old layout, and Sweep removes its keys
 //
@@ -46,6 +46,9 @@ func (b Builder) Step(ctx context.Context) (worked bool, _ error) {
 	switch {
 	case rows.Read != newest.ID:
 		isServed := func(id cluster.RepoID) bool { return !state.RepoByID(id).Is(cluster.Restoring) }
+		if err := spreadAllNames(ctx, b.DB, state); err != nil {
+			return true, err
+		}
 		return true, b.build(ctx, state, isServed, func(r *cluster.Rows) { r.Read = newest.ID })
 	case len(rows.Layouts) > 1:
 		return true, b.edit(ctx, newest, func(r *cluster.Rows) { r.Layouts = []cluster.RowLayout{newest} })
@@ -111,28 +114,36 @@ func (p *pass) rebuild(ctx context.Context, h holding) error {
 // scanOwners finds the owners of the refs in some repositories. Their holdings have no layout or salt.
 func scanOwners(ctx context.Context, db *refdb.DB, state *cluster.State, in func(cluster.RepoID) bool) (map[holding]bool, error) {
 	var mu sync.Mutex
-	var scans panics.Group
-	var covered cluster.SlotSet
 	all, wanted := map[holding]bool{}, map[cluster.RepoID]bool{}
 	for repo := range state.Repos.All() {
 		wanted[repo.ID] = in(repo.ID)
 	}
+	return all, scanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
+		return db.Store().ScanShard(ctx, shard, refstore.KindRef, func(e refstore.Entry) error {
+			r, err := refdb.Decode(e)
+			if err != nil || !wanted[e.Key.Repo] {
+				return nil //nolint:nilerr // Whoever reads the ref is told.
+			}
+			labels := labelsOf(r)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, label := range labels {
+				all[holding{place{repo: e.Key.Repo, name: label.Name}, label.Group}] = true
+			}
+			return nil
+		})
+	})
+}
+
+// scanEveryShard fails unless the scans cover every slot.
+func scanEveryShard(state *cluster.State, scan func(cluster.ShardID) (map[cluster.Slot]refstore.Fence, error)) error {
+	var mu sync.Mutex
+	var scans panics.Group
+	var covered cluster.SlotSet
 	scans.SetLimit(sideBySide)
 	for _, shard := range state.ShardsInUse() {
 		scans.Go(func() error {
-			slots, err := db.Store().ScanShard(ctx, shard, refstore.KindRef, func(e refstore.Entry) error {
-				r, err := refdb.Decode(e)
-				if err != nil || !wanted[e.Key.Repo] {
-					return nil //nolint:nilerr // Whoever reads the ref is told.
-				}
-				labels := labelsOf(r)
-				mu.Lock()
-				defer mu.Unlock()
-				for _, label := range labels {
-					all[holding{place{repo: e.Key.Repo, name: label.Name}, label.Group}] = true
-				}
-				return nil
-			})
+			slots, err := scan(shard)
 			mu.Lock()
 			defer mu.Unlock()
 			for slot := range slots {
@@ -141,16 +152,13 @@ func scanOwners(ctx context.Context, db *refdb.DB, state *cluster.State, in func
 			return err
 		})
 	}
-	if err := scans.Wait(); err != nil {
-		return nil, err
+	if err := scans.Wait(); err != nil || covered.Len() == cluster.Slots {
+		return err
 	}
-	if covered.Len() < cluster.Slots {
-		return nil, errors.New("some slots moved during the scan")
-	}
-	return all, nil
+	return errors.New("some slots moved during the scan")
 }
 
-// Sweep removes a shard's rows and notices of the layouts before one.
+// Sweep removes a shard's rows and notices of the layouts before one, and sends home the names that those have left.
 func Sweep(ctx context.Context, db *refdb.DB, shard cluster.ShardID, oldest cluster.Epoch) error {
 	p := newPass(db)
 	for _, kind := range []refstore.Kind{refstore.KindNotice, refstore.KindRows} {
@@ -171,5 +179,5 @@ func Sweep(ctx context.Context, db *refdb.DB, shard cluster.ShardID, oldest clus
 			}
 		}
 	}
-	return p.wait()
+	return errors.Join(p.wait(), sendNamesHome(ctx, db, shard, refstore.KindNames), sendNamesHome(ctx, db, shard, refstore.KindSpareNames))
 }

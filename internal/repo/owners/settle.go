@@ -32,7 +32,8 @@ type inbox struct {
 	watermark cluster.Epoch
 }
 
-// Settle turns a shard's notices into rows, as far as the watermarks allow. It reports whether it has left some for lack of room.
+// Settle turns a shard's notices into rows, as far as the watermarks allow, and hands on its spares' names.
+// It reports whether it has left some for lack of room.
 func Settle(ctx context.Context, db *refdb.DB, shard cluster.ShardID) (more bool, _ error) {
 	rows := db.State().Rows
 	if !slices.ContainsFunc(rows.Layouts, func(l cluster.RowLayout) bool { return l.Count > 0 }) {
@@ -58,6 +59,7 @@ func Settle(ctx context.Context, db *refdb.DB, shard cluster.ShardID) (more bool
 			narrow[in.repo] = append(narrow[in.repo], in)
 		}
 	}
+	p.do(func() error { return sendNamesHome(ctx, db, shard, refstore.KindSpareNames) })
 	for repo, inboxes := range narrow {
 		p.settleNarrow(ctx, repo, inboxes)
 	}

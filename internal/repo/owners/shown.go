@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -46,6 +47,8 @@ type Request struct {
 	Shared bool
 	// ForPush does without the shards that are down.
 	ForPush bool
+	// Names, if it has a User, asks for the caller's names too. They come in the same calls as the rows.
+	Names NameQuery
 }
 
 // Listing answers a Request.
@@ -57,11 +60,42 @@ type Listing struct {
 	Unread []string
 	// Crowded says that some refs of the user name's other credentials may be left out.
 	Crowded bool
+	// Named answers the request's Names.
+	Named Recalled
 }
 
 // Shown returns every ref that a caller owns, or fails. It reads the caller's rows, and asks the owner tables if those will not do.
 func Shown(ctx context.Context, db *refdb.DB, req Request) (Listing, error) {
-	known, rowsErr := req.readRows(ctx, db, nil)
+	if req.Names.User == "" {
+		return req.own(ctx, db, db.Store().Read)
+	}
+	var named *batch.Call[Recalled]
+	names := Names{db}.beginRecall(db.State(), req.Names)
+	first := func(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+		results := db.Store().Read(ctx, append(queries, names.queries...)...)
+		named = batch.Go(func() (Recalled, error) { return names.finish(ctx, results[len(queries):]) })
+		return results
+	}
+	if rows := &names.state.Rows; rows.Readable(req.Repo) == nil {
+		first, named = db.Store().Read, batch.Go(func() (Recalled, error) { return names.Recall(ctx, req.Names) })
+	}
+	listing, err := req.own(ctx, db, first)
+	if err != nil {
+		return listing, err
+	}
+	if named == nil { // The rows have only just ceased to be read.
+		listing.Named, err = names.Recall(ctx, req.Names)
+	} else {
+		listing.Named, err = named.Wait(ctx)
+	}
+	if req.Shared && req.ForPush { // A fleet is promised no more than the latest.
+		return listing, nil
+	}
+	return listing, err
+}
+
+func (req Request) own(ctx context.Context, db *refdb.DB, first reader) (Listing, error) {
+	known, rowsErr := req.readRows(ctx, db, nil, first)
 	if rowsErr == nil && known.suffices(req) {
 		reads.WithLabelValues("rows").Inc()
 		return req.resolve(ctx, db, known)
@@ -73,7 +107,7 @@ func Shown(ctx context.Context, db *refdb.DB, req Request) (Listing, error) {
 		return listing, err
 	}
 	if errors.Is(rowsErr, errTooLong) { // No other credential may stop the caller's.
-		known, rowsErr = req.readRows(ctx, db, new(labelOf(req.Caller).Group))
+		known, rowsErr = req.readRows(ctx, db, new(labelOf(req.Caller).Group), db.Store().Read)
 		known.lacksOthers = true
 	}
 	switch {
@@ -119,9 +153,9 @@ func (k *known) lack(isOwn bool, s size) {
 	}
 }
 
-func (req Request) readRows(ctx context.Context, db *refdb.DB, only *uint32) (k known, _ error) {
+func (req Request) readRows(ctx context.Context, db *refdb.DB, only *uint32, first reader) (k known, _ error) {
 	caller := labelOf(req.Caller)
-	views, err := readTwo(ctx, db, req.Repo, caller.Name, only)
+	views, err := readTwo(ctx, db, req.Repo, caller.Name, only, first)
 	if err != nil {
 		return k, err
 	}

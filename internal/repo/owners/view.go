@@ -35,6 +35,10 @@ type view map[uint32]copied
 // readPlaces reads some places at once, each at one moment. If group is not nil, it reads only that credential's keys.
 // The places are those of a State, and it fails if a shard has heard of a later one, in which they may be kept no longer.
 func readPlaces(ctx context.Context, db *refdb.DB, state *cluster.State, group *uint32, at ...place) ([]view, []error) {
+	return viewsOf(db, state, at, db.Store().Read(ctx, queriesFor(group, at)...))
+}
+
+func queriesFor(group *uint32, at []place) []refstore.Query {
 	queries := make([]refstore.Query, 0, 2*len(at))
 	for _, p := range at {
 		prefix := p.prefix()
@@ -45,7 +49,11 @@ func readPlaces(ctx context.Context, db *refdb.DB, state *cluster.State, group *
 			refstore.Query{Key: refstore.Key{Kind: refstore.KindRows, Repo: p.repo, Name: prefix}, Below: maxReadCredentials, Partial: true, WithWatermark: true},
 			refstore.Query{Key: refstore.Key{Kind: refstore.KindNotice, Repo: p.repo, Name: prefix}, Below: maxReadNotices, Partial: true})
 	}
-	results, views, errs := db.Store().Read(ctx, queries...), make([]view, len(at)), make([]error, len(at))
+	return queries
+}
+
+func viewsOf(db *refdb.DB, state *cluster.State, at []place, results []refstore.Result) ([]view, []error) {
+	views, errs := make([]view, len(at)), make([]error, len(at))
 	for i, p := range at {
 		switch rows, notices := results[2*i], results[2*i+1]; {
 		case rows.Err != nil || notices.Err != nil:
@@ -91,16 +99,18 @@ func viewOf(rows, notices []refstore.Entry) (view, error) {
 	return v, nil
 }
 
+type reader func(context.Context, ...refstore.Query) []refstore.Result
+
 // readTwo returns the views of a user name's two homes. If one is down, it has that of the spare instead. The spare has no rows, so
-// the two then agree on none.
-func readTwo(ctx context.Context, db *refdb.DB, repo cluster.RepoID, name uint64, group *uint32) ([]view, error) {
+// the two then agree on none. If it has any rows to read, it makes its first read with first.
+func readTwo(ctx context.Context, db *refdb.DB, repo cluster.RepoID, name uint64, group *uint32, first reader) ([]view, error) {
 	state := db.State()
 	layout := state.Rows.Readable(repo)
 	if layout == nil {
 		return nil, errNoRows
 	}
 	at := placesOf(layout, repo, name)
-	views, errs := readPlaces(ctx, db, state, group, at.homes[:]...)
+	views, errs := viewsOf(db, state, at.homes[:], first(ctx, queriesFor(group, at.homes[:])...))
 	up := slices.Index(errs, nil)
 	if up < 0 || !errors.Is(errs[1-up], refstore.ErrUnavailable) {
 		return views, errors.Join(errs...)

@@ -142,6 +142,16 @@ func (w *world) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, e
 	return w.Memory.Swap(ctx, txn)
 }
 
+func (w *world) Merge(ctx context.Context, merges ...refstore.Merge) []refstore.Merged {
+	results := make([]refstore.Merged, len(merges))
+	for i, m := range merges {
+		if results[i].Err = refstore.ErrUnavailable; !w.isDown(m.Family) {
+			results[i] = w.Memory.Merge(ctx, m)[0]
+		}
+	}
+	return results
+}
+
 func (w *world) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
 	found, err := w.Memory.Labelled(ctx, q)
 	for shard := range w.down.Range {

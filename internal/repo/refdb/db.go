@@ -94,9 +94,6 @@ func (db *DB) RebuildTables(ctx context.Context, slot cluster.Slot) error {
 	return db.store.RebuildTables(ctx, slot)
 }
 
-// Names returns the store of callers' names.
-func (db *DB) Names() refstore.Names { return db.store }
-
 // Repo returns the repository that has an id, or nil if that has been deleted. It fails if this node has yet to hear of it.
 func (db *DB) Repo(id cluster.RepoID) (*cluster.Repo, error) {
 	state := db.catalog.State()

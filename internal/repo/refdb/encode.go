@@ -3,6 +3,7 @@ package refdb
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -142,13 +143,15 @@ func (r *Record) decodeHead(in *wire.Reader) (byte, object.Format, error) {
 	return v, f, in.Err()
 }
 
+var ownersKinds = []refstore.Kind{refstore.KindRows, refstore.KindNotice, refstore.KindNames, refstore.KindSpareNames}
+
 // Decode gives meaning to an entry of the store.
 func Decode(e refstore.Entry) (*Record, error) {
 	r := &Record{Key: e.Key, Version: e.Version}
 	if e.Version == refstore.Absent {
 		return r, nil
 	}
-	if e.Key.Kind == refstore.KindRows || e.Key.Kind == refstore.KindNotice { // Package owners writes those, with no header.
+	if slices.Contains(ownersKinds, e.Key.Kind) { // Package owners writes those, with no header.
 		r.Kind, r.Body = Note, e.Value
 		return r, nil
 	}

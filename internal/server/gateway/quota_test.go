@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -444,6 +443,11 @@ func TestAFleetPaysOnlyForWhatIsNewAndAFetchThatCannotBeRememberedFails(t *testi
 
 // callersSets counts those in the cache, and the callers that have names.
 func (s *site) callersSets() int {
-	names, _ := s.Cluster.Refs.NamesAfter(s.t.Context(), refstore.Name{Caller: refstore.Caller{Repo: s.Cluster.Repo.ID}})
-	return s.Cluster.Cache.Sets() + len(slices.CompactFunc(names, func(a, b refstore.Name) bool { return a.Caller == b.Caller }))
+	sets := s.Cluster.Cache.Sets()
+	for e := range s.Cluster.Refs.List(s.t.Context(), refstore.Range{Kind: refstore.KindNames, Repo: s.Cluster.Repo.ID}) {
+		if strings.Contains(e.Key.Name, "\x000") { // It is a first tier.
+			sets++
+		}
+	}
+	return sets
 }

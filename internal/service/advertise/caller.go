@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/batch"
 )
 
 // Caller is who asks, and through which URL.
@@ -46,9 +45,9 @@ func (c Caller) Lists(ref string) bool {
 func (c Caller) Hides(ref string) bool { return c.Branch != "" && !c.Lists(ref) }
 
 // key makes a user of each credential that gives no user name. No real one has a control character.
-func (c Caller) key() refstore.Caller {
+func (c Caller) key() owners.Namer {
 	credential := auth.ShortID(c.Who.Root())
-	return refstore.Caller{Repo: c.Repo.ID, User: cmp.Or(c.Who.Person(), "\n"+credential), Credential: credential}
+	return owners.Namer{Repo: c.Repo.ID, User: cmp.Or(c.Who.Person(), "\n"+credential), Credential: credential}
 }
 
 // A whole fleet's names lie on one shard. So a node drops those of a shared credential that pass a rate.
@@ -61,14 +60,12 @@ type callerState struct {
 	hasLostNames, hasManyNames atomic.Bool
 
 	sharedWrites *rate.Limiter
-	sharedReads  map[bool]*batch.Shared[refstore.Recalled] // by whether they are Partial
 }
 
 func (v *Lister) stateOfCaller(c Caller) *callerState {
 	state, _ := v.callers.ComputeIfAbsent(c.key(), func() (*callerState, bool) {
 		return &callerState{
 			sharedWrites: rate.NewLimiter(sharedWritesPerSecond, sharedWriteBurst),
-			sharedReads:  map[bool]*batch.Shared[refstore.Recalled]{true: {}, false: {}},
 		}, false
 	})
 	return state
@@ -79,12 +76,12 @@ func (v *Lister) tell(c Caller, notice string) { v.stateOfCaller(c).notice.Store
 const crowdedName = "Other tokens have made or named so many refs under your user name that some are not listed. " +
 	"Those of your own token all are. Give each client its own user name.\n"
 
-// ownRefs returns the refs that the caller owns, among some names.
-func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Intervals, forPush bool) (owners.Listing, error) {
+// ownRefs returns the refs that the caller owns, among some names, and the latest that it has named.
+func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Intervals, names owners.NameQuery, forPush bool) (owners.Listing, error) {
 	own, err := v.readOwn(ctx, v.refDB, owners.Request{
-		Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Shared: c.Who.IsShared(), ForPush: forPush,
+		Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Shared: c.Who.IsShared(), ForPush: forPush, Names: names,
 	})
-	if own.Crowded && !c.Who.IsShared() {
+	if (own.Crowded || own.Named.Crowded && !forPush) && !c.Who.IsShared() {
 		v.tell(c, crowdedName)
 	}
 	return own, err

@@ -191,12 +191,11 @@ func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, q *qu
 			within = within.Without(refstore.Below(prefix))
 		}
 	}
-	naming := batch.Go(func() ([]refdb.Tip, error) { return v.tipsOfNames(ctx, c, within) })
-	own, err := v.ownRefs(ctx, c, within, false)
+	own, err := v.ownRefs(ctx, c, within, c.latest(4*maxNames, maxInherited), false) // A set can pass its bound in an outage.
 	if err != nil {
 		return nil, incomplete(err)
 	}
-	named, err := naming.Wait(ctx)
+	named, err := v.tipsOfNames(ctx, c, own, within)
 	return append(named, own.Tips...), err
 }
 

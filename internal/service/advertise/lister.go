@@ -33,7 +33,6 @@ import (
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -62,7 +61,7 @@ type Catalog interface {
 type Lister struct {
 	objectDB *objectdb.Store
 	refDB    *refdb.DB
-	names    refstore.Names
+	names    owners.Names
 	cache    cache.Cache
 	catalog  Catalog
 	isDown   func(cluster.ShardID) bool
@@ -71,7 +70,7 @@ type Lister struct {
 	readOwn    func(context.Context, *refdb.DB, owners.Request) (owners.Listing, error)
 
 	repos   *otter.Cache[cluster.RepoID, *repoState]
-	callers *otter.Cache[refstore.Caller, *callerState]
+	callers *otter.Cache[owners.Namer, *callerState]
 	paid    *otter.Cache[cache.Key, struct{}]
 	places  *otter.Cache[placeKey, place]
 }
@@ -79,9 +78,9 @@ type Lister struct {
 // New returns a Lister over a cluster's stores. IsDown is the ref store's judgement of a shard.
 func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Lister {
 	return &Lister{
-		objectDB: store, refDB: store.RefDB, names: store.RefDB.Names(), cache: store.RefDB.Cache(), catalog: catalog,
+		objectDB: store, refDB: store.RefDB, names: owners.Names{DB: store.RefDB}, cache: store.RefDB.Cache(), catalog: catalog,
 		isDown: isDown, minCeiling: minCeilingRefs, readOwn: owners.Shown,
-		callers: otter.Must(&otter.Options[refstore.Caller, *callerState]{MaximumSize: maxCallers}),
+		callers: otter.Must(&otter.Options[owners.Namer, *callerState]{MaximumSize: maxCallers}),
 		paid:    otter.Must(&otter.Options[cache.Key, struct{}]{MaximumSize: 4 * maxCallers}),
 		places:  otter.Must(&otter.Options[placeKey, place]{MaximumSize: maxPlaces}),
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{

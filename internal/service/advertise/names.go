@@ -11,6 +11,8 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -46,27 +48,20 @@ type ForgottenError struct{ notice string }
 
 func (e *ForgottenError) Error() string { return e.notice + " Run this command again." }
 
-// recall returns the caller's names, the latest first: so many of its credential's, and of the user name's others. A partial answer
-// needs only one shard.
-func (v *Lister) recall(ctx context.Context, c Caller, own, others int, partial bool) (refstore.Recalled, error) {
-	q := refstore.NameQuery{Caller: c.key(), Own: own, Others: others, Partial: partial}
-	if !c.Who.IsShared() {
-		return v.names.Recall(ctx, q)
+// latest asks for so many names of the caller's credential, and of the user name's others.
+func (c Caller) latest(own, others int) owners.NameQuery {
+	if c.Who.IsShared() {
+		own, others = recentNames, recentNames
 	}
-	q.Own, q.Others = recentNames, recentNames
-	return v.stateOfCaller(c).sharedReads[partial].Next(func() (refstore.Recalled, error) {
-		ctx, cancel := detached(readTimeout)
-		defer cancel()
-		return v.names.Recall(ctx, q)
-	}).Wait(ctx)
+	return owners.NameQuery{Namer: c.key(), Own: own, Others: others}
 }
 
-func hasName(names []refstore.Name, ref string) bool {
-	return slices.ContainsFunc(names, func(n refstore.Name) bool { return n.Ref == ref })
+func hasName(names []owners.Name, ref string) bool {
+	return slices.ContainsFunc(names, func(n owners.Name) bool { return n.Ref == ref })
 }
 
 // namedRefs leaves out the marks of losses.
-func namedRefs(names []refstore.Name) (refs []string) {
+func namedRefs(names []owners.Name) (refs []string) {
 	for _, n := range names {
 		if strings.HasPrefix(n.Ref, allRefs) {
 			refs = append(refs, n.Ref)
@@ -78,19 +73,13 @@ func namedRefs(names []refstore.Name) (refs []string) {
 // lossMark is the name that a caller has once it has been told of a loss.
 func lossMark(lost time.Time) string { return fmt.Sprint("lost ", lost.UnixMilli()) }
 
-// tipsOfNames reads all the refs that the caller has named, among some names.
-func (v *Lister) tipsOfNames(ctx context.Context, c Caller, within refstore.Intervals) ([]refdb.Tip, error) {
-	found, err := v.recall(ctx, c, 4*maxNames, maxInherited, false) // A set can pass its bound in a failover.
-	if err != nil {
-		return nil, incomplete(err)
-	}
-	if found.Crowded && !c.Who.IsShared() {
-		v.tell(c, crowdedName)
-	}
-	if lost := v.catalog.State().NamesLost; clock.Since(lost) < lossSpan && !c.Who.IsShared() && !hasName(found.Names, lossMark(lost)) {
+// tipsOfNames reads the refs that the caller has named and does not own, among some names.
+func (v *Lister) tipsOfNames(ctx context.Context, c Caller, own owners.Listing, within refstore.Intervals) ([]refdb.Tip, error) {
+	found, owned := own.Named, slices.Sorted(slices.Values(refsOf(own.Tips)))
+	if lost := v.catalog.State().NamesLost; !lost.IsZero() && clock.Since(lost) < lossSpan && !c.Who.IsShared() && !hasName(found.Names, lossMark(lost)) {
 		v.stateOfCaller(c).hasLostNames.Store(true)
 	}
-	refs := slices.DeleteFunc(namedRefs(found.Names), func(ref string) bool { return !within.Contains(ref) })
+	refs := slices.DeleteFunc(namedRefs(found.Names), func(ref string) bool { return !within.Contains(ref) || contains(owned, ref) })
 	slices.Sort(refs)
 	return v.neededTips(ctx, c.Repo.ID, slices.Compact(refs))
 }
@@ -154,8 +143,8 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 		}
 		return v.keepLatest(ctx, c.key(), refs, recentNames)
 	}
-	if len(refs) > maxNames-keptNames {
-		refs = refs[:maxNames-keptNames]
+	if most := mostAtOnce(refs); len(refs) > most {
+		refs = refs[:most]
 		v.tell(c, tooManyAtOnce)
 	}
 	if err := v.pay(ctx, c, refs); err != nil {
@@ -165,7 +154,7 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 	if held > manyNames {
 		v.stateOfCaller(c).hasManyNames.Store(true)
 	}
-	if !errors.Is(err, refstore.ErrNamesFull) {
+	if !errors.Is(err, refstore.ErrSetFull) {
 		return err
 	}
 	spare, notice, err := v.spareNames(ctx, c)
@@ -180,11 +169,22 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 	return err
 }
 
+// mostAtOnce is how many of some refs are sure to fit beside the names that are kept.
+func mostAtOnce(refs []string) int {
+	room := refstore.MaxSetBytes - (keptNames+recentNames)*protocol.MaxRefNameBytes
+	for i, ref := range refs {
+		if room -= len(ref); room < 0 || i == maxNames-keptNames {
+			return i
+		}
+	}
+	return len(refs)
+}
+
 // keepLatest adds to a set of which only the latest few are wanted.
-func (v *Lister) keepLatest(ctx context.Context, who refstore.Caller, refs []string, wanted int) error {
+func (v *Lister) keepLatest(ctx context.Context, who owners.Namer, refs []string, wanted int) error {
 	held, err := v.names.Remember(ctx, who, refs, 4*maxNames)
 	if held > 16*wanted {
-		found, _ := v.names.Recall(ctx, refstore.NameQuery{Caller: who, Own: maxNames, Partial: true})
+		found, _ := v.names.Recall(ctx, owners.NameQuery{Namer: who, Own: maxNames})
 		_ = v.names.Forget(ctx, found.Names[min(len(found.Names), wanted):]) // The next write tries again.
 	}
 	return err
@@ -198,7 +198,7 @@ func (v *Lister) pay(ctx context.Context, c Caller, refs []string) error {
 	if !c.Quota.Limits(quota.Notes) || c.Quota.TakeSpare(cost(refs)) == nil {
 		return nil
 	}
-	found, _ := v.recall(ctx, c, keptNames, 0, true) // What was not heard of counts as new.
+	found, _ := v.names.Recall(ctx, c.latest(keptNames, 0)) // What was not heard of counts as new.
 	unpaid := slices.DeleteFunc(slices.Clone(refs), func(ref string) bool { return hasName(found.Names, ref) })
 	switch {
 	case len(unpaid) == 0 || len(found.Names) >= keptNames: // Then a name only takes the place of another.
@@ -211,9 +211,9 @@ func (v *Lister) pay(ctx context.Context, c Caller, refs []string) error {
 
 // spareNames returns those without which the caller has keptNames at most. The names of refs that are deleted or listed go first.
 // If others must go too, the notice says so.
-func (v *Lister) spareNames(ctx context.Context, c Caller) (spare []refstore.Name, notice string, _ error) {
+func (v *Lister) spareNames(ctx context.Context, c Caller) (spare []owners.Name, notice string, _ error) {
 	s := v.stateOf(c.Repo)
-	found, err := v.recall(ctx, c, 4*maxNames, 0, true)
+	found, err := v.names.Recall(ctx, c.latest(4*maxNames, 0))
 	if len(found.Names) <= keptNames {
 		return nil, "", err
 	}
@@ -245,7 +245,7 @@ func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func
 	if !ok {
 		return "", func(bool) {}
 	}
-	var spare []refstore.Name
+	var spare []owners.Name
 	if state.hasManyNames.Load() {
 		if spare, notice, _ = v.spareNames(ctx, c); notice != "" { // After a failure, the next fetch by name asks for this again.
 			notice += "\n"

@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // fetchEach fetches some branches by name, a hundred to a command.
@@ -213,22 +212,28 @@ func TestAFetchOfAnAbsentNameDisturbsNoOther(t *testing.T) {
 }
 
 // deadNames takes no write, and answers no read.
-type deadNames struct{ refstore.Names }
+type deadNames struct{ refstore.Store }
 
-func (deadNames) Remember(context.Context, refstore.Caller, []string, int) (int, error) {
-	return 0, refstore.ErrUnavailable
+func (deadNames) Merge(_ context.Context, merges ...refstore.Merge) []refstore.Merged {
+	return slices.Repeat([]refstore.Merged{{Err: refstore.ErrUnavailable}}, len(merges))
 }
 
-func (deadNames) Recall(context.Context, refstore.NameQuery) (refstore.Recalled, error) {
-	return refstore.Recalled{}, refstore.ErrUnavailable
+func (d deadNames) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if queries[0].Key.Kind == refstore.KindNames {
+		return slices.Repeat([]refstore.Result{{Err: refstore.ErrUnavailable}}, len(queries))
+	}
+	return d.Store.Read(ctx, queries...)
+}
+
+func (w *world) gatewayWithoutNames() *Lister {
+	return New(w.Gateway(deadNames{w.Refs}, w.Packs).Store, w, w.isDown)
 }
 
 func TestWithoutItsNamesOnlyAFetchThatNeedsThemFails(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		v, alice := w.gateway(), w.user("alice")
+		v, alice := w.gatewayWithoutNames(), w.user("alice")
 		w.createAs(alice, "mine", 1)
 		w.create("refs/tags/v1")
-		v.names = deadNames{}
 		for _, needsNames := range [][]string{{branches}, byName("others/1")} {
 			if got, err := w.forFetch(v, alice, needsNames...); !errors.Is(err, refstore.ErrUnavailable) {
 				t.Errorf("%v lists %v, %v", needsNames, got, err)
@@ -239,6 +244,7 @@ func TestWithoutItsNamesOnlyAFetchThatNeedsThemFails(t *testing.T) {
 		if got, err := w.forFetch(v, Caller{Repo: w.Repo, Who: alice.Who, Scope: allRefs}, branches); err != nil || len(got) != 32 {
 			t.Errorf("the URL for all refs lists %v, %v", got, err)
 		}
+		alice.Who.Shared = true
 		w.wantPush(v, alice, "main", "mine/0")
 	})
 }
@@ -285,12 +291,10 @@ func TestEachCallerIsToldOnceThatNamesMayBeLost(t *testing.T) {
 }
 
 func TestAPushIsShownItsLatestNamesOrFails(t *testing.T) {
-	knownbug.Expect(t, "push-does-without-its-names", "the push is not shown")
 	inWorld(t, 30, func(w *world) {
 		v, ann := w.gateway(), w.user("ann")
 		w.wantFetch(v, ann, byName("others/1"), "others/1")
-		v.names = deadNames{}
-		if listing, err := v.ForPush(w.t.Context(), ann); err == nil {
+		if listing, err := w.gatewayWithoutNames().ForPush(w.t.Context(), ann); err == nil {
 			if got, _ := names(listing.Refs); !slices.Contains(got, "others/1") {
 				t.Errorf("the push is not shown others/1: %v", got)
 			}

@@ -17,8 +17,8 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/store/cache"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // A caller's *notes* are in the cache, so to lose them costs only a larger upload or a refusal. They are the refs that it has lately
@@ -130,7 +130,7 @@ func (v *Lister) keepClone(ctx context.Context, c Caller, commit object.ID, on l
 }
 
 // addClones adds those that keepClone has left among some names.
-func (n *notes) addClones(c Caller, names []refstore.Name) {
+func (n *notes) addClones(c Caller, names []owners.Name) {
 	for _, name := range names {
 		text, isClone := strings.CutPrefix(name.Ref, cloneName)
 		if parts := strings.Split(text, " "); isClone && len(parts) == 3 {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -45,12 +46,14 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	var got shown
 	var err error
 	if c.Branch == "" && c.Scope != allRefs {
+		trunk := v.beginTrunk(reads, s, c)
 		if p, err = v.readPusher(reads, c); err == nil {
+			p.trunk = trunk
 			got, err = v.show(reads, s, p)
 		}
 	} else {
 		if p.notes = v.readNotes(reads, c); len(p.served) == 0 {
-			found, _ := v.recall(reads, c, 0, firstNames, true) // The samples are left.
+			found, _ := v.names.Recall(reads, c.latest(0, firstNames)) // The samples are left.
 			p.addClones(c, found.Names)
 		}
 		if c.Branch != "" {
@@ -75,59 +78,59 @@ type pusher struct {
 	own owners.Listing
 	// owned is the names in own, in order.
 	owned []string
-	// names are the latest of the caller's, as far as they could be read. recall reads so many.
-	names  []refstore.Name
-	recall func(most int) []refstore.Name
+	// trunk is nil unless its read has begun.
+	trunk *batch.Call[[]refdb.Tip]
+	// names are the latest of the caller's, and allNames reads the rest if there may be any.
+	names    []owners.Name
+	allNames func() ([]owners.Name, error)
 }
 
 // firstNames is how many names a push asks for at first. Seldom are most of those its own refs.
-const firstNames = 4 * recentNames
-
-func (p *pusher) allNames() []refstore.Name {
-	if len(p.names) < firstNames {
-		return p.names
-	}
-	return p.recall(keptNames)
-}
+const firstNames = refstore.RecentMembers
 
 // readPusher reads the caller's own refs, notes and names, all at once.
 func (v *Lister) readPusher(ctx context.Context, c Caller) (_ *pusher, err error) {
 	s, p := v.stateOf(c.Repo), &pusher{Caller: c}
-	p.recall = func(most int) []refstore.Name {
-		found, _ := v.recall(ctx, c, most, most, true)
-		return found.Names
-	}
-	naming := batch.Go(func() ([]refstore.Name, error) { return p.recall(firstNames), nil })
+	p.allNames = sync.OnceValues(func() ([]owners.Name, error) {
+		if len(p.names) < firstNames {
+			return p.names, nil
+		}
+		found, err := v.names.Recall(ctx, c.latest(keptNames, keptNames))
+		return found.Names, err
+	})
 	noting := batch.Go(func() (notes, error) { return v.readNotes(ctx, c), nil })
 	within := refstore.Intervals{refstore.Below(allRefs)}.Without(refstore.Interval{Start: s.Trunk, End: s.Trunk + "\x00"}) // Trunk has its own rule.
 	if c.Scope != "" {
 		within = within.Without(refstore.Below(c.Scope))
 	}
-	if p.own, err = v.ownRefs(ctx, c, within, true); err != nil {
+	if p.own, err = v.ownRefs(ctx, c, within, c.latest(firstNames, firstNames), true); err != nil {
 		return p, err
 	}
 	p.owned = slices.Sorted(slices.Values(append(refsOf(p.own.Tips), p.own.Unread...)))
 	p.notes, _ = noting.Wait(ctx) // They end with the context.
-	p.names, _ = naming.Wait(ctx)
+	p.names = p.own.Named.Names
 	p.addClones(c, p.names)
-	return p, nil
+	if len(p.owned) > 0 && len(p.latestOf(false)) < recentNames {
+		p.names, err = p.allNames()
+	}
+	return p, err
 }
 
 // latestNamed returns, with repeats, the refs that a push is shown for having been refused or named. A name that has become the caller's
 // own takes no place, so a long stack can be pushed in parts. Those of other credentials have places of their own.
 func (p *pusher) latestNamed() []string {
+	return slices.Concat(p.refused, p.latestOf(false), p.latestOf(true))
+}
+
+func (p *pusher) latestOf(inherited bool) (refs []string) {
 	credential := p.key().Credential
-	latest := func(names []refstore.Name, isInherited bool) []string {
-		refs := namedRefs(slices.DeleteFunc(slices.Clone(names), func(n refstore.Name) bool {
-			return isInherited == (n.Credential == credential) || contains(p.owned, n.Ref)
-		}))
-		return refs[:min(len(refs), recentNames)]
+	for _, n := range p.names {
+		isWanted := inherited != (n.Credential == credential) && strings.HasPrefix(n.Ref, allRefs)
+		if isWanted && len(refs) < recentNames && !contains(p.owned, n.Ref) {
+			refs = append(refs, n.Ref)
+		}
 	}
-	names := p.names
-	if len(latest(names, false)) < recentNames && len(p.owned) > 0 {
-		names = p.allNames()
-	}
-	return slices.Concat(p.refused, latest(names, false), latest(names, true))
+	return refs
 }
 
 func (v *Lister) show(ctx context.Context, s *repoState, p *pusher) (got shown, err error) {
@@ -147,6 +150,20 @@ func (v *Lister) show(ctx context.Context, s *repoState, p *pusher) (got shown, 
 	return got, err
 }
 
+// needsTrunk is false of a push that cannot move trunk. That needs only some of its commits, which may be old, and so does not wait
+// for the shard that everyone reads.
+func (v *Lister) needsTrunk(s *repoState, c Caller) bool {
+	return c.Who.MayChange(s.ID, s.Trunk) || len(v.catalog.State().Shards) <= 1
+}
+
+// beginTrunk has the read of trunk, which is the slowest, overlap those of the caller's refs. A small repository's listing has trunk.
+func (v *Lister) beginTrunk(ctx context.Context, s *repoState, c Caller) *batch.Call[[]refdb.Tip] {
+	if !v.needsTrunk(s, c) || !s.large.cached() {
+		return nil
+	}
+	return batch.Go(func() ([]refdb.Tip, error) { return v.tips(ctx, s.ID, []string{s.Trunk}) })
+}
+
 // showLarge reads trunk and the refs that the caller has named. On few shards it reads the small part of the listing too, so that a
 // push behaves there as on stock Git, unless the caller has no use for that.
 func (v *Lister) showLarge(ctx context.Context, s *repoState, p *pusher) (shown, error) {
@@ -157,11 +174,14 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, p *pusher) (shown,
 	named := p.latestNamed()
 	refs := withTwins(slices.Concat(named, slices.DeleteFunc(slices.Clone(p.owned), func(ref string) bool { return !v.bringsTwin(s, ref) })))
 	refs = slices.DeleteFunc(refs, func(ref string) bool { return contains(p.owned, ref) || ref == s.Trunk })
-	// A push that cannot move trunk needs only some of its commits, which may be old, and so does not wait for the shard that everyone reads.
-	if p.Who.MayChange(s.ID, s.Trunk) || len(v.catalog.State().Shards) <= 1 || slices.Contains(named, namesake.Twin(s.Trunk)) {
+	if p.trunk == nil && (v.needsTrunk(s, p.Caller) || slices.Contains(named, namesake.Twin(s.Trunk))) {
 		refs = append(refs, s.Trunk)
 	}
 	tips, err := v.tips(ctx, s.ID, refs)
+	var trunk []refdb.Tip
+	if err == nil && p.trunk != nil {
+		trunk, err = p.trunk.Wait(ctx)
+	}
 	if err != nil {
 		return shown{}, err
 	}
@@ -175,7 +195,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, p *pusher) (shown,
 		namespaces = v.otherNamespaces(ctx, s)
 	}
 	return shown{
-		tips:     s.showable(slices.Concat(part.tips, twins, tips, p.ownTips()), slices.Concat(named, p.owned)),
+		tips:     s.showable(slices.Concat(part.tips, twins, tips, trunk, p.ownTips()), slices.Concat(named, p.owned)),
 		canaries: s.canaries(p.Caller, namespaces, func(prefix string) bool { return part.covers(prefix) && !s.hidesAny(prefix) }),
 	}, nil
 }
@@ -287,7 +307,8 @@ func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	if v.isLarge(ctx, s, sizeTTL) {
 		return slices.Concat(withTwins(refs), branchesOf(p.served), []string{s.Trunk}, refsOf(v.awaitSmallPart(ctx, v.refreshForPush(s)).tips))
 	}
-	named := namedRefs(p.allNames())
+	names, _ := p.allNames()
+	named := namedRefs(names)
 	all, _ := v.allTips(ctx, s)
 	return slices.Concat(withTwins(append(refs, named[:min(len(named), most)]...)), branchesOf(p.served), refsOf(all))
 }

@@ -187,7 +187,7 @@ func TestASharedCredentialIsNoHotSpot(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		gateways, agent := []*Lister{w.gateway(), w.gateway()}, w.shared("agent")
 		for _, v := range gateways {
-			v.names = distantNames{w.Refs, trip}
+			v.names.DB = w.Gateway(distantRefs{w.Refs, trip}, w.Packs).Store.RefDB
 		}
 		w.createMany(agent, "task", 2*256)
 		w.forPush(gateways[0], agent)
@@ -205,7 +205,7 @@ func TestASharedCredentialIsNoHotSpot(t *testing.T) {
 			}
 			all.Wait()
 		})
-		if writes := len(gateways) * (sharedWriteBurst + sharedWritesPerSecond); got.recalls > writes || got.remembers > writes {
+		if writes := len(gateways) * (sharedWriteBurst + sharedWritesPerSecond); got.remembers > writes {
 			t.Errorf("%d pushes and fetches at once cost %+v", pushes, got)
 		}
 

@@ -16,19 +16,23 @@ func TestAListingHasEveryOwnedAndNamedRefOrFails(t *testing.T) {
 	for seed := range uint64(3) {
 		inWorld(t, 30, func(w *world) {
 			random, gateways := rand.New(rand.NewPCG(seed, 1)), []*Lister{w.gateway(), w.gateway(), w.gateway(), w.gateway()}
-			gateways[0].names, gateways[1].names = distantNames{w.Refs, time.Second}, deadNames{}
+			gateways[0], gateways[1] = w.distantGateway(0, time.Second), w.gatewayWithoutNames()
 			var owned, named []string // latest last
 			token := 0
 			for step := range 300 {
 				v, other := gateways[random.IntN(len(gateways))], fmt.Sprint("others/", random.IntN(30))
 				ann, exists := w.holder("ann", fmt.Sprint("token-", token), auth.Write, ""), w.Record(branches+other).Exists()
-				_, isAway := v.names.(deadNames)
+				isAway := v == gateways[1]
 				switch move := random.IntN(20); {
 				case move == 0:
 					token++
 				case move == 1:
 					w.createAs(ann, fmt.Sprint(step), 50)
 					owned = append(owned, numbered(fmt.Sprint(step), 0, 50)...)
+				case move < 4 && isAway:
+					if _, err := v.ForPush(w.t.Context(), ann); err == nil {
+						w.t.Fatalf("seed %d, step %d: a push does without its names", seed, step)
+					}
 				case move < 4:
 					if shown, _ := w.forPush(v, ann); slices.ContainsFunc(owned, func(ref string) bool { return !contains(shown, ref) }) {
 						w.t.Fatalf("seed %d, step %d: a push is shown only %v", seed, step, shown)

@@ -40,7 +40,11 @@ func (v *Lister) showSmall(ctx context.Context, s *repoState, p *pusher) (got sh
 	}
 	callers := slices.Concat(p.owned, p.refused)
 	if partial || slices.ContainsFunc(all, func(tip refdb.Tip) bool { return s.unlisted.Contains(tip.Ref) }) {
-		callers = append(callers, namedRefs(p.allNames())...)
+		names, err := p.allNames()
+		if err != nil {
+			return shown{}, err
+		}
+		callers = append(callers, namedRefs(names)...)
 	}
 	var hidden []string
 	wanted := withTwins(callers)

@@ -8,7 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/repo/owners"
 )
 
 // HEAD is always trunk. So when the branch that stands in for trunk is deleted, another must become trunk. A credential that is
@@ -38,7 +38,7 @@ func (v *Lister) NoteStandIns(ctx context.Context, c Caller, updates []protocol.
 		switch {
 		case u.New.IsZero():
 			if unfit = append(unfit, u.Ref); u.Ref == c.Repo.Trunk {
-				_ = v.keepLatest(ctx, refstore.Caller{Repo: c.Repo.ID, User: deletedStandIns}, []string{refAt(u.Ref, u.Old)}, maxStandIns)
+				_ = v.keepLatest(ctx, owners.Namer{Repo: c.Repo.ID, User: deletedStandIns}, []string{refAt(u.Ref, u.Old)}, maxStandIns)
 			}
 		case !u.Old.IsZero():
 		case len(c.Who.Refs) == 0:
@@ -49,20 +49,20 @@ func (v *Lister) NoteStandIns(ctx context.Context, c Caller, updates []protocol.
 	}
 	if len(unfit) > 0 {
 		noted := v.notedStandIns(ctx, c.Repo, standInCandidates, maxNames)
-		_ = v.names.Forget(ctx, slices.DeleteFunc(noted, func(n refstore.Name) bool { return !slices.Contains(unfit, n.Ref) }))
+		_ = v.names.Forget(ctx, slices.DeleteFunc(noted, func(n owners.Name) bool { return !slices.Contains(unfit, n.Ref) }))
 	}
 	v.addStandIns(ctx, c.Repo, created)
 }
 
 func (v *Lister) addStandIns(ctx context.Context, repo *cluster.Repo, refs []string) {
 	if len(refs) > 0 {
-		_ = v.keepLatest(ctx, refstore.Caller{Repo: repo.ID, User: standInCandidates}, refs[:min(len(refs), maxStandIns)], maxStandIns)
+		_ = v.keepLatest(ctx, owners.Namer{Repo: repo.ID, User: standInCandidates}, refs[:min(len(refs), maxStandIns)], maxStandIns)
 	}
 }
 
 // notedStandIns returns the latest of a set, if that can be read.
-func (v *Lister) notedStandIns(ctx context.Context, repo *cluster.Repo, set string, most int) []refstore.Name {
-	found, _ := v.names.Recall(ctx, refstore.NameQuery{Caller: refstore.Caller{Repo: repo.ID, User: set}, Own: most, Partial: true})
+func (v *Lister) notedStandIns(ctx context.Context, repo *cluster.Repo, set string, most int) []owners.Name {
+	found, _ := v.names.Recall(ctx, owners.NameQuery{Namer: owners.Namer{Repo: repo.ID, User: set}, Own: most})
 	return found.Names
 }
 

@@ -18,7 +18,7 @@ import (
 // takes effect only at the end of that.
 func (w *world) distantGateway(refs, names time.Duration) *Lister {
 	v := w.gatewayOver(distantRefs{shardedStore{w.Refs, w}, refs})
-	v.names = distantNames{w.Refs, names}
+	v.names.DB = w.Gateway(distantRefs{w.Refs, names}, w.Packs).Store.RefDB
 	return v
 }
 
@@ -43,23 +43,11 @@ func (d distantRefs) Read(ctx context.Context, queries ...refstore.Query) []refs
 	return d.Store.Read(ctx, queries...)
 }
 
-type distantNames struct {
-	refstore.Names
-	trip time.Duration
-}
-
-func (d distantNames) Remember(ctx context.Context, who refstore.Caller, refs []string, most int) (int, error) {
+func (d distantRefs) Merge(ctx context.Context, merges ...refstore.Merge) []refstore.Merged {
 	if err := travel(ctx, d.trip); err != nil {
-		return 0, err
+		return slices.Repeat([]refstore.Merged{{Err: err}}, len(merges))
 	}
-	return d.Names.Remember(ctx, who, refs, most)
-}
-
-func (d distantNames) Recall(ctx context.Context, q refstore.NameQuery) (refstore.Recalled, error) {
-	if err := travel(ctx, d.trip); err != nil {
-		return refstore.Recalled{}, err
-	}
-	return d.Names.Recall(ctx, q)
+	return d.Store.Merge(ctx, merges...)
 }
 
 const trip = 10 * time.Millisecond

@@ -95,7 +95,7 @@ func (w *world) gateway() *Lister { return w.gatewayOver(shardedStore{w.Refs, w}
 
 func (w *world) gatewayOver(refs refstore.Store) *Lister {
 	v := New(w.Gateway(refs, w.Packs).Store, w, w.isDown)
-	v.readOwn = w.readOwn
+	v.readOwn, v.names.DB = w.readOwn, w.Store.RefDB
 	return v
 }
 
@@ -188,7 +188,7 @@ func (w *world) costOf(work func()) cost {
 	return cost{
 		w.Refs.Counts().Reads - refs.Reads, len(w.asked), w.Refs.Counts().Lists - refs.Lists,
 		w.Refs.Counts().Changes - refs.Changes,
-		w.Refs.Counts().Recalls - refs.Recalls, w.Refs.Counts().Remembers - refs.Remembers,
+		w.Refs.Counts().Recalls - refs.Recalls, w.Refs.Counts().Merges - refs.Merges,
 		w.Cache.Counts().Gets - entries.Gets, w.Cache.Counts().Puts - entries.Puts,
 		w.Refs.Counts().Labelled - refs.Labelled,
 	}

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -58,18 +59,17 @@ func (f *Fetcher) NoteContent(ctx context.Context, request Request, reader *obje
 // So the last refs that were browsed, at least keptBrowsed of them, are also kept among the repository's names.
 var keptBrowsed = limit.Of(2048, 3)
 
-func (s *session) browsed() refstore.NameQuery {
-	return refstore.NameQuery{Caller: refstore.Caller{Repo: s.Repo.ID, User: "\nbrowsed"}, Own: 2 * keptBrowsed} // No user name has a control character.
+func (s *session) browsed() owners.NameQuery {
+	return owners.NameQuery{Namer: owners.Namer{Repo: s.Repo.ID, User: "\nbrowsed"}, Own: 2 * keptBrowsed} // No user name has a control character.
 }
 
 // rememberBrowsed fails no request, which has the cache as well.
 func (s *session) rememberBrowsed(ctx context.Context, ref string) {
-	names, q := s.reader.RefDB.Names(), s.browsed()
-	if _, err := names.Remember(ctx, q.Caller, []string{ref}, q.Own); errors.Is(err, refstore.ErrNamesFull) {
-		q.Partial = true
+	names, q := owners.Names{DB: s.reader.RefDB}, s.browsed()
+	if _, err := names.Remember(ctx, q.Namer, []string{ref}, q.Own); errors.Is(err, refstore.ErrSetFull) {
 		all, _ := names.Recall(ctx, q)
 		_ = names.Forget(ctx, all.Names[min(len(all.Names), keptBrowsed):])
-		_, _ = names.Remember(ctx, q.Caller, []string{ref}, q.Own)
+		_, _ = names.Remember(ctx, q.Namer, []string{ref}, q.Own)
 	}
 }
 
@@ -78,7 +78,7 @@ func (s *search) onBrowsedRefs(ctx context.Context) error {
 	if !s.browsing {
 		return nil
 	}
-	all, err := s.reader.RefDB.Names().Recall(ctx, s.browsed())
+	all, err := owners.Names{DB: s.reader.RefDB}.Recall(ctx, s.browsed())
 	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}

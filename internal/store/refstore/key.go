@@ -45,6 +45,9 @@ const (
 	// KindRows keys each hold the tips of one owner's refs, and KindNotice keys say which of those may be changing.
 	KindRows   Kind = 'u'
 	KindNotice Kind = 'n'
+	// KindNames keys hold the Sets of refs that callers have named, and KindSpareNames keys those that wait for a shard to be back.
+	KindNames      Kind = 'v'
+	KindSpareNames Kind = 'z'
 	// KindCopy keys hold the standby copies of records on other shards.
 	KindCopy Kind = 'c'
 	// KindLease keys are named by a ref, a NUL and a reader. They keep the packs of their slot that the reader has yet to finish.
@@ -54,7 +57,7 @@ const (
 // Kinds lists every kind of key, with the pins last.
 var Kinds = []Kind{
 	KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindOutbox, KindWebhook,
-	KindLFS, KindDeletedLFS, KindAgreement, KindNotice, KindRows, KindCopy, KindLease, KindPin,
+	KindLFS, KindDeletedLFS, KindAgreement, KindNotice, KindRows, KindNames, KindSpareNames, KindCopy, KindLease, KindPin,
 }
 
 // NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.

@@ -31,8 +31,6 @@ type Memory struct {
 	version   Version
 	entries   map[Key]Entry
 	counts    Counts
-	names     map[Caller]map[string]int64
-	stamp     int64
 
 	// history is the last of all the changes, and changed is closed at the next.
 	history []Change
@@ -51,13 +49,13 @@ type Counts struct {
 	Listed, Changes int
 	// Labelled is the number of queries for labels, and Searches that of queries for roots.
 	Labelled, Searches int
-	// Remembers and Recalls are the calls about callers' names.
-	Remembers, Recalls int
+	// Merges is the number of calls that change sets. Recalls is that of reads of callers' names alone, which count as no other.
+	Merges, Recalls int
 }
 
 // NewMemory returns an empty store in epoch 1.
 func NewMemory() *Memory {
-	return &Memory{epoch: 1, entries: map[Key]Entry{}, names: map[Caller]map[string]int64{}, changed: make(chan struct{})}
+	return &Memory{epoch: 1, entries: map[Key]Entry{}, changed: make(chan struct{})}
 }
 
 // Counts returns the calls made so far.
@@ -96,8 +94,12 @@ func (m *Memory) Read(ctx context.Context, queries ...Query) []Result {
 func (m *Memory) read(queries []Query) []Result {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.counts.Reads++
-	m.counts.Keys += len(queries)
+	if len(queries) > 0 && queries[0].Key.Kind == KindNames {
+		m.counts.Recalls++
+	} else {
+		m.counts.Reads++
+		m.counts.Keys += len(queries)
+	}
 	results := make([]Result, len(queries))
 	for i, q := range queries {
 		results[i].Entry = q.Answer(m.get(q.Key))
@@ -151,18 +153,41 @@ func (m *Memory) Swap(_ context.Context, txn Txn) (Version, error) {
 	if !kept {
 		return Absent, ErrNoSideload
 	}
+	m.write(txn.Steps)
+	return m.version, nil
+}
+
+func (m *Memory) write(steps []Step) {
 	m.version++
-	for i, step := range txn.Steps {
+	for _, step := range steps {
+		before := m.get(step.Key)
 		if step.Delete {
 			delete(m.entries, step.Key)
 		} else if step.Put != nil {
 			m.entries[step.Key] = Entry{step.Key, m.version, slices.Clip(bytes.Clone(step.Put))}
 		}
-		if after := m.get(step.Key); after.Version != step.Expect {
-			m.record(current[i], after)
+		if after := m.get(step.Key); after.Version != before.Version {
+			m.record(before, after)
 		}
 	}
-	return m.version, nil
+}
+
+// Merge implements Store.
+func (m *Memory) Merge(_ context.Context, merges ...Merge) []Merged {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Merges++
+	results := make([]Merged, len(merges))
+	for i, merge := range merges {
+		if !m.watermark.Admits(Fence{Policy: merge.Policy}) {
+			results[i].Err = &FencedError{Watermark: m.watermark}
+			continue
+		}
+		set := OpenSet{Set: merge.Set, Get: func(key Key) []byte { return m.get(key).Value }}
+		results[i] = set.Apply(merge)
+		m.write(set.Writes())
+	}
+	return results
 }
 
 // List implements Store.

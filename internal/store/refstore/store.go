@@ -22,7 +22,6 @@ import (
 // Store is the ref records of a whole cluster.
 type Store interface {
 	Feed
-	Names
 
 	// Epoch is the highest epoch this node has heard of, from the catalog group or from any watermark.
 	Epoch() cluster.Epoch
@@ -41,6 +40,9 @@ type Store interface {
 	// ErrUnknown. It never resends a transaction that may have been applied. A transaction that is both
 	// stale and fenced, or stale and refused its sideload, gets the *ConflictError, whose entries may resolve an earlier try.
 	Swap(ctx context.Context, txn Txn) (Version, error)
+
+	// Merge changes some sets, each by itself, and returns an outcome for each in order. Concurrent calls share trips.
+	Merge(ctx context.Context, merges ...Merge) []Merged
 
 	// List yields the entries of a range in name order, in bounded memory. It accounts for every
 	// slot, and yields an error rather than come back short. A Partial range yields what it can before that.

@@ -109,6 +109,7 @@ func (q Query) Collect(entries iter.Seq2[Entry, error]) (below []Entry, more boo
 		if len(below) == q.Below || size >= MaxBelowBytes {
 			return below, true, nil
 		}
+		e = e.Head(q.HeadBytes)
 		below, size = append(below, e), size+len(e.Key.Name)+len(e.Value)
 	}
 	return below, false, nil

@@ -29,7 +29,6 @@ type Client struct {
 	askedForFetch atomic.Pointer[time.Time]
 	relayTiming   rpc.Timing
 	gateways      cluster.Memo[[]cluster.Node]
-	handoffs      batch.Batcher[handoff]
 	aggregates    *otter.Cache[string, *aggregate]
 
 	// A query that can do without a shard shares no trip with those that wait for it.
@@ -46,7 +45,6 @@ func NewClient(calls conn.Caller, catalog cluster.Source) *Client {
 	pool := conn.NewPool(calls, catalog)
 	c := &Client{Pool: pool, Watcher: watch.NewWatcher(pool)}
 	c.routes.Store(&routes{state: new(cluster.State)})
-	c.handoffs = batch.Batcher[handoff]{MaxInFlight: 1, MaxWaiting: maxHandoffs, MaxWeight: readKeys, Start: batch.InBackground(c.handOff)}
 	c.aggregates = otter.Must(&otter.Options[string, *aggregate]{MaximumSize: maxAggregates})
 	c.labelCalls, c.partialLabelCalls = c.newLabelBatcher(), c.newLabelBatcher()
 	return c
@@ -123,8 +121,9 @@ type shard struct {
 	client *Client
 
 	// Reads with attachments are apart, so that no push waits for one.
-	reads, attached batch.Batcher[*readPart]
-	unhurried       leakyBucket
+	reads, attached    batch.Batcher[*readPart]
+	merges             batch.Batcher[*mergePart]
+	unhurried, merging leakyBucket
 	// While the shard has relays, reads of hot keys go by relayed. The two are apart because a relay's
 	// own trip must never queue behind one that waits for another relay.
 	relays  atomic.Pointer[relays]
@@ -139,6 +138,7 @@ type shard struct {
 func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{Shard: c.Shard(id), client: c, listCaches: map[refstore.Range]*listCache{}}
 	s.reads, s.attached, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.askForFetch), newReadBatcher(s.askByRelay)
+	s.merges = newMergeBatcher(s)
 	return s
 }
 

@@ -4,8 +4,7 @@
 // This package is the client, which runs on every node. It routes each key to the shard that owns its slot, and
 // follows redirects while slots migrate. It batches concurrent reads (read.go), and does scatter-gather over all
 // the shards for listings (gather.go). In a large cluster other gateways do those for it (relay.go, aggregate.go).
-// It also reads and writes callers' names (names.go).
-// Its routes and caches only save work: every answer comes from, or is
+// Merges into sets share calls too (merge.go). Its routes and caches only save work: every answer comes from, or is
 // validated by, the slot's owner, after the call began (I4).
 //
 // The other parts are in the folders below this one, and each imports only from those before it:

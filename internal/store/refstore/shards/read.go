@@ -172,8 +172,7 @@ func (p *readPart) enqueue() {
 	case slices.ContainsFunc(p.queries, isHot) && len(s.currentRelays().nodes) > 0:
 		reads = &s.relayed
 	case slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Attach != "" }):
-		links := len(state.Nodes) * len(state.Shards)
-		reads, rest = &s.attached, max(rest, min(time.Duration(links)*restPerLink, maxFetchRest))
+		reads, rest = &s.attached, max(rest, s.client.fetchRest(s.attached.Usual()))
 	}
 	if !slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return !q.Hot }) {
 		rest = max(rest, hotRest(len(state.Nodes), reads.Usual()))
@@ -181,6 +180,13 @@ func (p *readPart) enqueue() {
 	if !reads.AddUnhurried(p, rest) {
 		p.fail(errTooManyReaders)
 	}
+}
+
+// fetchRest is the least time between the calls that fetches make on one link. It follows their usual trip, so that calls are saved
+// when the shards are short of cores, and time when they are not.
+func (c *Client) fetchRest(trip time.Duration) time.Duration {
+	state := c.Catalog.State()
+	return min(time.Duration(len(state.Nodes)*len(state.Shards))*restPerLink, maxFetchRest, 2*trip)
 }
 
 // quietReads is how many unhurried reads may follow each other at once, as one fetch's do.

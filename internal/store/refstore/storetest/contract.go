@@ -41,8 +41,8 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"TheCensusFollowsEveryChange", func(f Fixture) { censusFollows(f, shards) }},
 		{"RootsFollowEveryChange", rootsFollow},
 		{"AWatchResumesFromAnyCursor", watchResumes},
-		{"NamesAreKeptInOrderAndBounded", namesAreKept},
-		{"CredentialsShareAReadOfNamesFairly", namesAreShared},
+		{"ASetIsKeptInOrderAndBounded", setsAreKept},
+		{"ConcurrentMergesLoseNoMember", mergesLoseNothing},
 		{"WatermarksFenceOldEpochs", watermarksFence},
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(Fixture{t, store, cluster.RepoID(i + 1)}) })

@@ -34,6 +34,8 @@ var (
 	MethodSharedRead = Method{Name: "refs.shared_read", Linearizable: true, LeaderConfirms: true, Poll: 200 * time.Millisecond}
 	// MethodSwap applies a transaction.
 	MethodSwap = Method{Name: "refs.swap", Once: true}
+	// MethodMerge changes sets. It may wait to share a log entry.
+	MethodMerge = Method{Name: "refs.merge", Poll: 200 * time.Millisecond}
 	// MethodRefresh brings a client's list cache up to date.
 	MethodRefresh = Method{Name: "refs.refresh", Linearizable: true}
 	// MethodChanges reads what has changed since a checkpoint.

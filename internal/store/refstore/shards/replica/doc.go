@@ -13,5 +13,5 @@
 // and after an operator has recovered the shard from a minority, it agrees with the other shards who owns each slot
 // (reassign.go). It feeds the shard's changes to their consumers (feed.go). Every member looks after its own etcd
 // database (upkeep.go), and keeps the tables of owners, packs and commits up to date (derived.go).
-// Callers' names lie beside the log, on majorities of the members (names.go).
+// The leader also merges into sets, many to a log entry (merge.go).
 package replica

@@ -73,9 +73,7 @@ func (r *replica) advanceMigration(ctx context.Context) (bool, error) {
 	case phaseFlip:
 		err = r.flip(ctx, m, source)
 	case phaseRelease:
-		if err = r.bringNames(ctx, m); err == nil {
-			err = r.conclude(ctx, m, (*tableEdit).dropMigration)
-		}
+		err = r.conclude(ctx, m, (*tableEdit).dropMigration)
 	default:
 		err = proto.ErrNewerFormat
 	}

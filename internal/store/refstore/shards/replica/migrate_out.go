@@ -102,16 +102,14 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Respon
 	if err != nil {
 		return err
 	}
-	var taken, lackNames cluster.SlotSet
+	var taken cluster.SlotSet
 	err = r.withFreshSnapshot(ctx, brief, func(v snapshot) error {
 		for slot, generation := range t.Slots {
 			if v.table.Slots[slot].Generation > generation {
 				taken.Add(slot)
 			}
 		}
-		m, err := v.migration()
-		lackNames = m.arrived()
-		return err
+		return nil
 	})
 	maps.DeleteFunc(t.Slots, func(slot cluster.Slot, _ uint32) bool { return taken.Has(slot) })
 	if err == nil && len(t.Slots) > 0 {
@@ -120,7 +118,7 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Respon
 	if err != nil || !r.awaitEveryMember(ctx) {
 		taken = cluster.SlotSet{}
 	}
-	out.SetBody(proto.SlotSetFields(new(taken.Without(lackNames))))
+	out.SetBody(proto.SlotSetFields(&taken))
 	return err
 }
 

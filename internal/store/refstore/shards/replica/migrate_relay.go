@@ -90,7 +90,6 @@ func (r *replica) serveAskSource(ctx context.Context, in []byte, out *proto.Resp
 	for m, reply := range map[proto.Method]message.Fields{
 		proto.MethodReport: new(proto.ReportReply).Fields, proto.MethodFreeze: new(proto.ReportReply).Fields,
 		proto.MethodScan: new(proto.Page).Fields, proto.MethodFollow: new(proto.Page).Fields,
-		proto.MethodNames: new(proto.NamesReply).Fields,
 	} {
 		if m.Name == call.method {
 			err := r.pool.Shard(call.shard).Call(ctx, m, call.body, reply)

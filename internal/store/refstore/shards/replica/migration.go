@@ -21,7 +21,7 @@ const (
 	// phaseFlip freezes the slots at the source, replays the rest, and takes them over. Only during
 	// this step does anyone wait.
 	phaseFlip phase = "flip"
-	// phaseRelease copies the callers' names, and removes the migration. The write that begins it marks the slots' arrival in the log.
+	// phaseRelease removes the migration. The write that begins it marks the slots' arrival in the log.
 	phaseRelease phase = "release"
 )
 

@@ -21,8 +21,6 @@ var errSlotsLost = errors.New("no shard has a complete copy of some slots; see `
 type Recoveries interface {
 	// NoteRecovery begins an epoch, and returns a State that has it as Recovered.
 	NoteRecovery(ctx context.Context, id cluster.ShardID, recoveryEpoch uint64) (*cluster.State, error)
-	// NoteNamesLost records that some callers' names may be gone.
-	NoteNamesLost(context.Context) error
 	// NoteLoss records how many slots are lost, and reports whether the shard may serve without them.
 	NoteLoss(context.Context, cluster.ShardID, cluster.SlotLoss) (bool, error)
 }

@@ -15,7 +15,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
-	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -55,9 +54,11 @@ type replica struct {
 	derived   *derived
 	writers   keyLocks
 	commits   batch.Batcher[*proposal]
+	merges    batch.Batcher[*mergeCall]
 	// full is set once the database has more than fullBytes in use, and brimming once it has more than brimBytes.
-	full, brimming       atomic.Bool
-	fullBytes, brimBytes atomic.Int64
+	// It is crammed halfway between, and then takes no more names, so that readers cannot stop the updates of refs.
+	full, crammed, brimming atomic.Bool
+	fullBytes, brimBytes    atomic.Int64
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
 	signature atomic.Pointer[pb.RequestOp]
 
@@ -66,11 +67,6 @@ type replica struct {
 	pins     pins
 	// wake tells the tasks that there may be work.
 	wake chan struct{}
-	// names outlives the replica. nameWrites wait for a majority, and lateNames for the other members.
-	names                 *nameTable
-	nameWrites, lateNames batch.Batcher[*nameWrite]
-	nameTiming            rpc.Timing
-	refs                  refstore.Store
 	// feeds are by their consumers' names.
 	feeds map[string]*feed
 }
@@ -88,7 +84,9 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.brimBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
-	r.refs, r.nameWrites, r.lateNames = server.Refs, newNameBatcher(batch.PipelineDepth, r.commitNames), newNameBatcher(1, r.sendLateNames)
+	r.merges = batch.Batcher[*mergeCall]{
+		MaxInFlight: 1, MaxWaiting: maxShardWriters, MaxWeight: setsPerProposal, Start: batch.InBackground(r.mergeAll),
+	}
 	r.commits = batch.Batcher[*proposal]{
 		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,
 		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
@@ -111,7 +109,6 @@ func (r *replica) run(ctx context.Context) {
 	background.Go(func() { r.trackLeader(ctx) })
 	background.Go(func() { r.keepUp(ctx) })
 	background.Go(func() { r.keepTables(ctx) })
-	background.Go(func() { r.keepNames(ctx) })
 	r.awaitEnd(ctx)
 	cancel()
 	background.Wait()

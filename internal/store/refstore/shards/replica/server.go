@@ -3,8 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -37,9 +35,6 @@ type Server struct {
 	Consumers []refstore.Consumer
 	// Attacher may be set before Run.
 	Attacher refstore.Attacher
-	// NamesDir is the folder for callers' names, which are otherwise kept in memory. Refs says which of them are of no more use.
-	NamesDir string
-	Refs     refstore.Store
 
 	pool     *conn.Pool
 	schema   tables.Schema
@@ -78,8 +73,7 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, schema tables.Schema) *Server
 		proto.MethodRelease:       (*replica).serveRelease,
 		proto.MethodInquire:       (*replica).serveInquire,
 		proto.MethodClaim:         (*replica).serveClaim,
-		proto.MethodNames:         (*replica).serveNames,
-		proto.MethodMemberNames:   (*replica).serveMemberNames,
+		proto.MethodMerge:         (*replica).serveMerge,
 	} {
 		calls.HandleRecycling(m.Name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, m, h, req) })
 	}
@@ -122,23 +116,10 @@ func (s *Server) serve(ctx context.Context, m proto.Method, h handler, encoded [
 
 // Run serves a shard from a member, whenever that has caught up, until ctx ends or the member is done.
 func (s *Server) Run(ctx context.Context, id cluster.ShardID, member *etcdgroup.Member) {
-	names := &nameTable{damage: make(chan struct{}, 1)}
-	if s.NamesDir != "" {
-		names.dir = filepath.Join(s.NamesDir, etcdgroup.Name(id))
-	}
-	member.ExpectFilling()
-	defer func() {
-		names.close()
-		if member.HasLeft() && names.dir != "" {
-			_ = os.RemoveAll(names.dir) // What stays only takes room.
-		}
-	}()
 	for {
 		changed := member.Changed()
 		if etcd := member.Server(); etcd != nil {
-			r := newReplica(id, member, etcd, s)
-			r.names = names
-			s.host(ctx, r)
+			s.host(ctx, newReplica(id, member, etcd, s))
 		}
 		select {
 		case <-changed:

@@ -133,6 +133,22 @@ func TestAShardNearItsQuotaKeepsTheRestForDeletions(t *testing.T) {
 	gateway.Push(topic, object.ID{}, nil)
 }
 
+func TestNamesOutlastAFullShardButLeaveItRoomForUpdates(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.NewFixture(), r.leader(1)
+	set := f.Family("ann")
+	r.setFullBytes(leader, 0)
+	if got := f.Add(set, 9, "a"); got.Err != nil {
+		t.Errorf("at a full shard: %v", got.Err)
+	}
+	leader.brimBytes.Store(0)
+	r.setFullBytes(leader, 0)
+	if got := f.Add(set, 9, "b"); !errors.Is(got.Err, refstore.ErrUnavailable) {
+		t.Errorf("near its quota: %v", got.Err)
+	}
+}
+
 func TestAFullShardTakesNoNewFilesOrStatuses(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
