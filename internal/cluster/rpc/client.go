@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"coppice.dev/coppice/internal/support/trace"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -100,6 +101,7 @@ func (c *Client) call(ctx context.Context, addr string, class class, m Method, r
 	if err := ctx.Err(); err != nil {
 		return nil, notSent(addr, err)
 	}
+	defer trace.Of(ctx).Call(string(m), addr, time.Now())
 	if c.isSelf(addr) {
 		return outcome(addr, c.local.run(ctx, m, req))
 	}

@@ -1,6 +1,6 @@
 // Package activity says what the cluster is doing right now, for someone who is watching. Nodes are
-// asked only when someone does, and count pushes by ref only for a short while after being asked, so
-// it costs a push one atomic load the rest of the time.
+// asked only when someone does, and count by ref and by credential only for a short while after being asked, so
+// it costs a request one atomic load the rest of the time.
 package activity
 
 import (
@@ -41,7 +41,9 @@ type Report struct {
 	// Queued is the number of changes in merge queues.
 	Queued float64 `json:"queued"`
 
-	HotRefs []HotRef `json:"hot_refs"`
+	HotRefs  []HotRef     `json:"hot_refs"`
+	Slowest  []Credential `json:"slowest"`
+	Heaviest []Credential `json:"heaviest"`
 }
 
 // HotRef is a ref that is much pushed to.
@@ -82,6 +84,7 @@ func (m *Monitor) Report(ctx context.Context) Report {
 	})
 	total.PushP50, total.PushP99 = total.quantile(0.5), total.quantile(0.99)
 	total.HotRefs = hottest(total.HotRefs, hotRefCount)
+	total.Slowest, total.Heaviest = first(total.Credentials, hotRefCount, bySlowness), first(total.Credentials, hotRefCount, byWeight)
 	return total.Report
 }
 

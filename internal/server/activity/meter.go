@@ -1,6 +1,8 @@
 package activity
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,8 +17,8 @@ const (
 	// A node measures at most once per minInterval, and stops counting refs after maxInterval unasked.
 	minInterval = 500 * time.Millisecond
 	maxInterval = 10 * time.Second
-	// maxCountedRefs bounds the refs counted in one interval. A hot one is among the first to come.
-	maxCountedRefs = 4096
+	// maxCountedKeys bounds the refs, and the credentials, counted in one interval. A hot one is among the first to come.
+	maxCountedKeys = 4096
 )
 
 // sample is a Report in a form that adds up.
@@ -24,6 +26,8 @@ type sample struct {
 	Report
 	// Waits counts pushes by the bound, in seconds, of their bucket in the histogram.
 	Waits map[string]float64
+	// Credentials has the slowest and the heaviest.
+	Credentials []Credential
 }
 
 // add adds another sample, times a factor.
@@ -35,6 +39,10 @@ func (s *sample) add(other sample, factor float64) {
 	s.Queued += other.Queued * factor
 	for bound, n := range other.Waits {
 		s.Waits[bound] += n * factor
+	}
+	for _, c := range other.Credentials {
+		c.Requests, c.WorkBytes = c.Requests*factor, c.WorkBytes*factor
+		s.Credentials = append(s.Credentials, c)
 	}
 	for _, r := range other.HotRefs {
 		s.HotRefs = append(s.HotRefs, HotRef{r.Repo, r.Ref, r.Attempts * factor, r.Moves * factor})
@@ -63,27 +71,31 @@ func (s *sample) quantile(q float64) float64 {
 type meter struct {
 	watched atomic.Bool
 
-	mu       sync.Mutex
-	measured time.Time
-	totals   sample
-	rates    sample
-	refs     map[[2]string]HotRef
+	mu          sync.Mutex
+	measured    time.Time
+	totals      sample
+	rates       sample
+	refs        map[[2]string]HotRef
+	credentials map[string]Credential
 }
 
-// Note counts an attempt to move a ref, if anyone is watching.
-func (m *Monitor) Note(repo, ref string, moved bool) {
-	if m.meter.watched.Load() {
-		m.meter.note(repo, ref, moved)
+// Watched reports whether anyone has lately asked. Only then may a Monitor be told of anything. No one watches the nil Monitor.
+func (m *Monitor) Watched() bool { return m != nil && m.meter.watched.Load() }
+
+// Note counts an attempt to move a ref.
+func (m *Monitor) Note(repo, ref string, moved bool) { m.meter.note(repo, ref, moved) }
+
+func (m *meter) expire() {
+	if time.Since(m.measured) > maxInterval {
+		m.watched.Store(false)
 	}
 }
 
 func (m *meter) note(repo, ref string, moved bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.measured) > maxInterval {
-		m.watched.Store(false)
-	}
-	if r, counted := m.refs[[2]string{repo, ref}]; counted || len(m.refs) < maxCountedRefs {
+	m.expire()
+	if r, counted := m.refs[[2]string{repo, ref}]; counted || len(m.refs) < maxCountedKeys {
 		r.Repo, r.Ref, r.Attempts = repo, ref, r.Attempts+1
 		if moved {
 			r.Moves++
@@ -109,11 +121,16 @@ func (m *meter) sample() (sample, error) {
 				counted.HotRefs = append(counted.HotRefs, r)
 			}
 			counted.HotRefs = hottest(counted.HotRefs, 4*hotRefCount)
+			all := slices.Collect(maps.Values(m.credentials))
+			counted.Credentials = slices.Concat(first(all, 4*hotRefCount, byWeight), first(all, hotRefCount, bySlowness))
+			slices.SortFunc(counted.Credentials, func(a, b Credential) int { return cmp.Compare(a.ID, b.ID) })
+			counted.Credentials = slices.Compact(counted.Credentials)
 			m.rates.add(counted, 1/elapsed.Seconds())
 			m.rates.add(totals, 1/elapsed.Seconds())
 			m.rates.add(m.totals, -1/elapsed.Seconds())
 		}
 		m.measured, m.totals, m.refs = time.Now(), totals, map[[2]string]HotRef{}
+		m.credentials = map[string]Credential{}
 		m.watched.Store(true)
 	}
 	m.rates.Queued = queued

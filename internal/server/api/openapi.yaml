@@ -1006,6 +1006,17 @@ components:
               ref: { type: string }
               attempts: { type: number }
               moves: { type: number }
+        slowest: { type: array, items: { $ref: "#/components/schemas/ActiveCredential" } }
+        heaviest: { type: array, items: { $ref: "#/components/schemas/ActiveCredential" } }
+    ActiveCredential:
+      type: object
+      properties:
+        id: { type: string }
+        name: { type: string }
+        requests: { type: number }
+        work_bytes: { type: number, description: What its requests have moved or worked on }
+        longest: { type: number, description: The wait of its slowest request }
+        request: { type: string, description: That request's id in the log }
     Check:
       type: object
       properties:

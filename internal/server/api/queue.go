@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/support/trace"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -180,6 +181,7 @@ func (s *server) awaitChange(w http.ResponseWriter, r request) error {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // The answer sets its own.
 	ctx, cancel := context.WithTimeout(r.http.Context(), time.Duration(patience))
 	defer cancel()
+	began := time.Now()
 	for waiting := patience > 0; waiting; {
 		// Any failure ends the wait, and the answer tells of it.
 		failure := r.InTurn(ctx, func() error {
@@ -194,6 +196,7 @@ func (s *server) awaitChange(w http.ResponseWriter, r request) error {
 			waiting = failure == nil && waiting && wait.For(ctx, changePoll)
 		}
 	}
+	trace.Of(ctx).Stage(trace.Client, began)
 	return document(s.readChange)(w, r)
 }
 

@@ -65,6 +65,7 @@ var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 // they may be coming to end an overload.
 func (c *Call) InTurn(ctx context.Context, work func() error) error {
 	defer c.permits.end()
+	c.isDocument = true
 	if c.Who.Access != auth.Admin {
 		if err := c.permits.beginShort(enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, admit.New)); err != nil {
 			return err

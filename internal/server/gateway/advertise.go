@@ -155,6 +155,7 @@ const maxNotedPrefixes = 64
 // forFetch finds what a fetcher is shown.
 func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) (advertise.FetchListing, error) {
 	named := advertise.NamedRef(prefixes)
+	x.ref = named
 	g.contention.beforeListing(ctx, x.Call, named)
 	if err := x.permits.enterShard(ctx, named); err != nil {
 		return advertise.FetchListing{}, err

@@ -30,7 +30,7 @@ var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // so that a slow client holds up no one.
 func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, control *http.ResponseController) error {
 	body := &pacedReader{
-		allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline},
+		allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline, trace: &x.trace},
 		r:         r.Body, ended: x.revoked,
 	}
 	x.in = body

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/audit"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 // Call is one request, whichever way it came in.
@@ -32,6 +33,12 @@ type Call struct {
 	start time.Time
 	// forwardedFor is whom a proxy at from says that it speaks for.
 	forwardedFor string
+	// ref is the first that it names, if any, and traceparent is the header of that name.
+	ref, traceparent string
+	trace            trace.Trace
+	// isDocument is set for a call to the API that has one answer, and workBytes is what its budget counted.
+	isDocument bool
+	workBytes  int64
 	// link is set if the caller presented a link to a pack. It is whose link that is, or zero if it is everyone's.
 	link *auth.Issue
 
@@ -68,9 +75,10 @@ func (g *Gateway) begin(c *Call, op, from string) *Call {
 
 // finish records how the call ended, and returns what to tell the caller if that was badly.
 func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
+	c.noteActivity()
 	if err == nil {
 		observe(c.op, cmp.Or(c.status, http.StatusOK), time.Since(c.start))
-		c.log(ctx, slog.LevelDebug, "served", nil)
+		c.logIfSlow(ctx, to, "served", nil)
 		return nil
 	}
 	problem := problemFrom(err)
@@ -79,8 +87,8 @@ func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
 		problem = &Problem{http.StatusTooManyRequests, problem.Message} // Git's own retries catch no other status.
 	}
 	observe(c.op, problem.Status, time.Since(c.start))
-	if problem.Status == statusClientGone || c.isChallenged(problem) {
-		c.log(ctx, slog.LevelDebug, "refused", err) // No one is shown these.
+	if problem.Status == statusClientGone || c.isChallenged(problem) { // No one is shown these.
+		c.logIfSlow(ctx, to, "refused", err)
 		return problem
 	}
 	log, level, outcome := &to.refusals, slog.LevelInfo, "refused"
@@ -130,10 +138,15 @@ func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err er
 		attrs = append(attrs, "repo", c.Repo.Name)
 	}
 	if err != nil {
-		text := auth.Redact(err.Error())
-		attrs = append(attrs, "err", text[:min(len(text), maxLoggedErrorBytes)])
+		attrs = append(attrs, "err", loggable(err.Error()))
 	}
-	slog.Log(ctx, level, "request "+outcome, attrs...)
+	slog.Log(ctx, level, "request "+outcome, c.explain(attrs)...)
+}
+
+// loggable bounds some text that may come from the client, and takes any token out of it.
+func loggable(text string) string {
+	text = auth.Redact(text)
+	return text[:min(len(text), maxLoggedErrorBytes)]
 }
 
 // quote ends a message with the means of finding it in the log.

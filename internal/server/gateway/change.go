@@ -96,7 +96,7 @@ var errWasUnread = Problemf(http.StatusServiceUnavailable, "this ref could not b
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
 func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Result {
-	p.pushes = true
+	p.pushes, p.call.ref = true, ch.updates[0].Ref
 	c, results := p.call, make([]push.Result, len(ch.updates))
 	prunes := slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return u.New.IsZero() && advertise.IsCanary(u.Ref) })
 	for i, u := range ch.updates {
@@ -118,7 +118,7 @@ func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Resu
 			results[i].Err = errWasUnread
 		}
 		results[i].Err = withCause(ctx, results[i].Err)
-		if g.Activity != nil {
+		if g.Activity.Watched() {
 			g.Activity.Note(c.Repo.Name, results[i].Ref, results[i].Err == nil)
 		}
 	}

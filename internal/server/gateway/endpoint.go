@@ -100,7 +100,7 @@ func (g *Gateway) serveByLink(w http.ResponseWriter, r *http.Request, e Endpoint
 
 func (g *Gateway) serveEndpoint(w http.ResponseWriter, r *http.Request, e Endpoint, c *Call, identify func() error) {
 	defer c.releaseMemory()
-	c.proof = e.Proof
+	c.proof, c.traceparent = e.Proof, r.Header.Get("Traceparent")
 	c.noteProxy(r.Header["X-Forwarded-For"]...)
 	w.Header().Set("X-Request-Id", c.ID)
 	answer := &vettedAnswer{ResponseWriter: w, call: c}

@@ -76,8 +76,10 @@ type Config struct {
 	DiskFailed func() bool
 	// Forwarder, if not nil, shares the work of fetches with other gateways.
 	Forwarder *forward.Forwarder
-	// Activity, if not nil, is told of each attempt to update a ref.
+	// Activity, if not nil, is told of each request, and each attempt to update a ref.
 	Activity *activity.Monitor
+	// SlowRequest, if not zero, is in place of DefaultSlowRequest.
+	SlowRequest time.Duration
 }
 
 // Gateway serves Git clients. It holds nothing durable, and is safe for concurrent use.

@@ -91,6 +91,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	defer x.close()
 	call := x.Call
 	call.noteProxy(r.Header["X-Forwarded-For"]...)
+	call.traceparent = r.Header.Get("Traceparent")
 	call.bodyBytes = min(max(r.ContentLength, 0), freeBufferedBytes)
 	control, header := http.NewResponseController(w), w.Header()
 	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
@@ -102,7 +103,8 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		}
 		return cmp.Or(err, route.checkService())
 	}, func(ctx context.Context) error {
-		x.out.client = paced(w, control)
+		client := paced(w, control)
+		client.trace, x.out.client = &call.trace, client
 		x.stateless, x.origin, x.userAgent = true, Origin(r), r.UserAgent()
 		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 		header["Content-Type"] = contentTypes[route.kind()]
@@ -132,7 +134,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 }
 
 // paced is for an answer that may last long, to a client that must keep up. It sends each write at once.
-func paced(w http.ResponseWriter, control *http.ResponseController) io.Writer {
+func paced(w http.ResponseWriter, control *http.ResponseController) *pacedWriter {
 	_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
 	return &pacedWriter{
 		allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},

@@ -17,14 +17,22 @@ const mentionEvery = time.Second
 
 // logs bound what clients can put in the log (I7). Strangers have a bound of their own, so that they cannot drown out
 // what happens to others.
-type logs struct{ strangers, refusals, failures pacedLog }
+type logs struct {
+	strangers, refusals, failures pacedLog
+	// slow is by a hash of the credential, so that a herd does not drown out those whom it delays.
+	slow [8]pacedLog
+}
 
 func newLogs() *logs {
-	return &logs{
+	l := &logs{
 		strangers: pacedLog{lines: rate.NewLimiter(1, 10), maxMentions: 250},
 		refusals:  pacedLog{lines: rate.NewLimiter(10, 200), maxMentions: 2000},
 		failures:  pacedLog{lines: rate.NewLimiter(50, 1000), maxMentions: 2000},
 	}
+	for i := range l.slow {
+		l.slow[i].lines = rate.NewLimiter(20, 200)
+	}
+	return l
 }
 
 // pacedLog gives a line each to only so many requests. The others are mentioned: their ids share a line for each status,

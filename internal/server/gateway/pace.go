@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"os"
 	"time"
+
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 // minBytesPerSecond is the slowest that a client may send or read, on average.
@@ -17,6 +19,7 @@ type allowance struct {
 	limit, spent time.Duration
 	// setDeadline makes the transfer under way fail at a time, or never if that is zero.
 	setDeadline func(time.Time) error
+	trace       *trace.Trace
 }
 
 // queuedFor uses up most of the allowance of a client that has had time to send before it was read. So a queue of
@@ -27,6 +30,7 @@ func (a *allowance) transfer(move func([]byte) (int, error), p []byte) (int, err
 	start := time.Now()
 	_ = a.setDeadline(start.Add(a.limit - a.spent)) // It fails only if the transfer will.
 	n, err := move(p)
+	a.trace.Stage(trace.Client, start)
 	// A deadline that has passed stays, or net/http would wait for the rest of the body before it answers.
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		_ = a.setDeadline(time.Time{})

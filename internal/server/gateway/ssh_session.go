@@ -23,7 +23,7 @@ type session struct {
 	who                auth.Identity
 	from, forwardedFor string
 	in                 *bufio.Reader
-	out                io.Writer
+	out                *pacedWriter
 	// vigil keeps a read from timing out while the client is alive.
 	vigil  vigil
 	hangUp func()
@@ -179,7 +179,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	x := c.newExchange(ctx, op, c.from)
 	defer x.close()
 	x.noteProxy(c.forwardedFor)
-	x.hangUp = c.hangUp
+	x.hangUp, c.out.trace, c.vigil.allowance.trace = c.hangUp, &x.trace, &x.trace
 	x.Who, x.in, x.out.client = c.who, c.in, c.out
 	_, access := route{service: c.service}.op()
 	problem := c.serveExchange(ctx, x, func() error {

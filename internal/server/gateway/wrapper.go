@@ -44,6 +44,7 @@ const (
 // It returns what to tell the caller if that went badly. Each transport's writer calls vetPart before any part of an answer
 // leaves, and the transport calls releaseMemory once all of it has.
 func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work func(context.Context) error) *Problem {
+	ctx = c.trace.Start(ctx, c.start)
 	err := panics.Guard(func() error {
 		if err := identify(); err != nil {
 			return err
@@ -90,7 +91,9 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel, spent, onlyReads) })
 	defer watch.Stop()
 	defer c.returned.Store(true)
-	return withCause(metered, work(metered))
+	err := work(metered)
+	c.workBytes = spent.Progress()
+	return withCause(metered, err)
 }
 
 // watch ends a request's work, on every node, once its credential is revoked. It also looks for a client that has left,

@@ -88,7 +88,7 @@ func buildable(r *refdb.Record, tip object.ID) bool {
 // planAndWrite plans a change on the ref's current record, and writes its pack. A large pack is then durable. A small one is
 // left for the swap to carry, as a sideload.
 func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
-	watch := startWatch()
+	watch := startWatch(ctx)
 	s, err := p.openStored(ctx, reader, u.current.Line)
 	if err != nil {
 		return err

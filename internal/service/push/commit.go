@@ -17,7 +17,7 @@ import (
 
 // commit swaps the ref's record, which is the commit point (I3).
 func (p *push) commit(ctx context.Context, u *update, b *build) error {
-	watch := startWatch()
+	watch := startWatch(ctx)
 	if !u.current.Exists() && !u.New.IsZero() {
 		creating, created := context.WithCancel(ctx)
 		defer created()

@@ -36,7 +36,7 @@ func (p *push) leaderFor(u *update) string {
 
 // forward has a leader make an update. It returns errAgain if that has not applied it, and never will.
 func (p *push) forward(ctx context.Context, leader string, u *update) error {
-	watch := startWatch()
+	watch := startWatch(ctx)
 	ctx, ended := context.WithCancel(ctx)
 	defer ended()
 	req, err := p.prepareToForward(ctx, u)

@@ -35,7 +35,7 @@ type incoming struct {
 // receive reads and checks the pack, unless that has been done. Its thin deltas most likely rest on own.
 func (p *push) receive(ctx context.Context, own *line.Line) error {
 	p.incoming.once.Do(func() {
-		watch := startWatch()
+		watch := startWatch(ctx)
 		p.incoming.err = p.readPack(ctx, own)
 		watch.lap(stageReceive)
 	})

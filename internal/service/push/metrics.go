@@ -1,6 +1,7 @@
 package push
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 var (
@@ -16,12 +18,12 @@ var (
 		Help:    "Time that pushes spend in each stage.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 18),
 	}, []string{"stage"})
-	stagePrecheck = stageSeconds.WithLabelValues("precheck")
-	stageReceive  = stageSeconds.WithLabelValues("receive")
-	stageCheck    = stageSeconds.WithLabelValues("check")
-	stageStore    = stageSeconds.WithLabelValues("store")
-	stageSwap     = stageSeconds.WithLabelValues("swap")
-	stageLeader   = stageSeconds.WithLabelValues("owner")
+	stagePrecheck = newStage("precheck")
+	stageReceive  = newStage("receive")
+	stageCheck    = newStage("check")
+	stageStore    = newStage("store")
+	stageSwap     = newStage("swap")
+	stageLeader   = newStage("owner")
 
 	builtAway = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_push_built_away_total",
@@ -40,14 +42,25 @@ var (
 	outcomeOK = outcomes.WithLabelValues("ok")
 )
 
+type stage struct {
+	name    string
+	seconds prometheus.Observer
+}
+
+func newStage(name string) stage { return stage{name, stageSeconds.WithLabelValues(name)} }
+
 // stopwatch times consecutive stages.
-type stopwatch struct{ since time.Time }
+type stopwatch struct {
+	since time.Time
+	trace *trace.Trace
+}
 
-func startWatch() stopwatch { return stopwatch{time.Now()} }
+func startWatch(ctx context.Context) stopwatch { return stopwatch{time.Now(), trace.Of(ctx)} }
 
-func (w *stopwatch) lap(stage prometheus.Observer) {
+func (w *stopwatch) lap(s stage) {
 	now := time.Now()
-	stage.Observe(now.Sub(w.since).Seconds())
+	s.seconds.Observe(now.Sub(w.since).Seconds())
+	w.trace.Stage(s.name, w.since)
 	w.since = now
 }
 

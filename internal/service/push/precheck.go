@@ -79,7 +79,7 @@ func (p *push) likelyToPass(u *update) bool {
 
 // readAndCompare reads the record of each ref, and finishes the updates that need no more than that.
 func (p *push) readAndCompare(ctx context.Context, updates []*update) {
-	watch := startWatch()
+	watch := startWatch(ctx)
 	defer watch.lap(stagePrecheck)
 	for _, u := range updates {
 		if err := p.checkRules(p.Repo, u); err != nil {

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 const (
@@ -108,6 +109,7 @@ func (c *Client) split(all request) map[string]*part {
 
 // call returns the parts whose calls ended. It outwaits a node that is only slow, since a miss can cost far more than that wait.
 func (c *Client) call(ctx context.Context, parts map[string]*part) (ended []*part) {
+	defer trace.Of(ctx).Stage("cache", time.Now())
 	done := make(chan *part, len(parts))
 	maps.DeleteFunc(parts, func(addr string, p *part) bool {
 		p.done = done

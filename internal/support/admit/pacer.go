@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 // Pacer is a rate limiter for each key, by the generic cell rate algorithm. A client that retries without pause
@@ -34,6 +36,7 @@ func (p *Pacer) Wait(ctx context.Context, key int) {
 		return
 	}
 	paced.Inc()
+	defer trace.Of(ctx).Stage("paced", time.Now())
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	select {

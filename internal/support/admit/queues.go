@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 const (
@@ -65,6 +67,8 @@ type Queues[K comparable] struct {
 	spares          int
 	maxWaiting      int
 	metrics         queueMetrics
+	// stage is what a trace calls a wait here.
+	stage string
 	// load is shared by a queue and its subqueues.
 	load       *load
 	isSubqueue bool
@@ -111,7 +115,7 @@ func NewQueues[K comparable](name string, permits, maxWaiting int) *Queues[K] {
 // load needs more permits, so each queue has up to widest of them while that work stays quick.
 func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting int) *Queues[K] {
 	return &Queues[K]{
-		permits: permits, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name),
+		permits: permits, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name), stage: name + "_queue",
 		load: new(load), queues: map[K]*queue{},
 	}
 }
@@ -199,6 +203,7 @@ func (l *Queues[K]) admit(at *queue, w *waiter, from pool) {
 func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter) error {
 	l.metrics.waiting.Inc()
 	defer l.metrics.waiting.Dec()
+	defer trace.Of(ctx).Stage(l.stage, w.joined)
 	if l.isSubqueue {
 		l.load.inSubqueues.Add(1)
 		defer l.load.inSubqueues.Add(-1)

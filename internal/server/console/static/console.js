@@ -49,6 +49,10 @@ async function showActivity() {
   show("queue", `${number(now.queued)} waiting, ${number(landings * 60)} landing a minute`);
   show("hot", table(["Ref", "Tries/s", "Moves/s"],
     now.hot_refs.map((hot) => [link(hot.repo, hot.ref), number(hot.attempts), number(hot.moves)]), "No one is pushing."));
+  show("slowest", table(["Credential", "Id", "Longest wait, ms", "Request"],
+    now.slowest.map((c) => [c.name, c.id, number(c.longest), c.request]), "No one is asking."));
+  show("heaviest", table(["Credential", "Id", "Requests/s", "Work/s"],
+    now.heaviest.map((c) => [c.name, c.id, number(c.requests), bytes(Math.round(c.work_bytes))]), "No one is asking."));
 }
 
 async function showStatus() {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 // bulkBlocks is the size from which a read keeps out of the way of small calls.
@@ -47,7 +49,9 @@ func (c *Client) readListed(
 	// hope is whether some node that failed may yet turn out to have the blocks.
 	hope, damaged := false, 0
 	start := func(i int, answers chan<- answer) { c.startRead(sources[i], req, count, answers) }
+	began := time.Now()
 	accept := func(a answer) bool {
+		trace.Of(ctx).Call(string(methodRead), a.from.Addr, began)
 		checked, err := a.check(at, first, count)
 		if err != nil {
 			readFailovers.Inc()

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 // ReadLocal implements refstore.Store.
@@ -105,6 +106,9 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 			}
 		case part := <-call.answered:
 			call.pending--
+			if t := trace.Of(ctx); t.Listens() {
+				t.Call("read", c.shard(part.shard).Describe(), call.began)
+			}
 			if again := part.collect(results); len(again) > 0 && time.Since(call.began) < timeouts.Stretched(timeouts.ShardCall) {
 				call.send(again, part.try+1)
 			}

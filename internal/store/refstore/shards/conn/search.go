@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -101,6 +102,13 @@ func (s *Shard) Leader() string {
 		return ""
 	}
 	return addr
+}
+
+// Describe names the shard, and the member that its calls now go to.
+func (s *Shard) Describe() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return fmt.Sprintf("shard%d/%s", s.ID, s.target)
 }
 
 // UntilReplaced returns a context for a call to the member at addr. It ends once another is found to have taken over.

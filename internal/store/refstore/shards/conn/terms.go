@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 // MaxReaders bounds the calls that wait for one shard (I7).
@@ -112,6 +113,7 @@ func (p *TermPoll) ask(count int) {
 // do the whole read again.
 func (p *TermPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 	timing, began := &p.shard.Pool.termTiming, time.Now()
+	defer trace.Of(ctx).Stage("terms", began)
 	confirmed := p.await(ctx, cl, p.rest+timing.HedgeAfter())
 	if !confirmed && !cl.OutdatedBy(p.heard) && ctx.Err() == nil {
 		p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
