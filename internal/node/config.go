@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/encoded"
+	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -54,6 +55,7 @@ type Config struct {
 	CheckoutDiskMiB     int64
 	LogLevel            slog.Level
 	LogJSON             bool
+	SlowRequest         time.Duration
 
 	// Hurried is no key. It reports whether the operator has asked twice for the node to stop.
 	Hurried func() bool
@@ -134,6 +136,8 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 		"the `URL` of a CDN in front of the gateways, for clients that take packfile-uris")
 	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo,
 		"the lowest `level` to log: debug, info, warn or error")
+	flags.DurationVar(&c.SlowRequest, "slow-request", gateway.DefaultSlowRequest,
+		"log where the time went for each request that takes this long")
 	// JSON is easier for a program to parse, and is off because text is easier for a person to read. Turn it on for a
 	// collector of logs. See journal/off-by-default.md.
 	flags.BoolVar(&c.LogJSON, "log-json", false, "log in JSON")

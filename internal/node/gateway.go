@@ -72,6 +72,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		Forwarder:       forwarder,
 		Lander:          n.lander,
 		Fetcher:         n.fetcher.Load(),
+		SlowRequest:     n.cfg.SlowRequest,
 		Activity:        activity.New(n.catalog, n.client, n.server, &n.violations),
 	})
 	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
