@@ -41,6 +41,7 @@ type Gate struct {
 	windows  *Queues[string]
 	latest   string
 	sharedAt time.Time
+	usual    usualRates
 	// awaited asks for a new round.
 	awaited chan struct{}
 	running atomic.Int32
@@ -86,9 +87,8 @@ func (g *Gate) Slice(ctx context.Context, who Caller, isLong bool) error {
 
 // NoteTurnedAway counts a request for which there was no room to wait. A backlog that cannot grow may still stand.
 func (g *Gate) NoteTurnedAway(credential string) {
-	joined := func(at *queue) { at.waiting.joined++ }
-	g.windows.with(credential, joined)
-	g.requests.with(struct{}{}, joined)
+	g.noteDemand(credential, New)
+	g.requests.with(struct{}{}, func(at *queue) { at.waiting.joined++ })
 }
 
 // Busy reports whether any client waits for a core.

@@ -282,3 +282,20 @@ func TestRealRoundsEndAndLetEveryoneIn(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A cluster that is nearly full answers several times as slowly as one that is idle, and no more quickly for a smaller window.
+func TestSteadyLoadIsNotHeldBackWhenItsRequestsTurnSlow(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		turns := time.Now().Add(2 * time.Second)
+		s.elsewhere = func() {
+			if time.Now().Before(turns) {
+				time.Sleep(5 * time.Millisecond)
+			} else {
+				time.Sleep(80 * time.Millisecond)
+			}
+		}
+		fleet, modest := s.offer("fleet", 8*capacity, 8*time.Second), s.offer("modest", 80, 8*time.Second)
+		fleet.require(t, "the fleet", 8*capacity, 200*time.Millisecond)
+		modest.require(t, "a modest credential", 80, 200*time.Millisecond)
+	})
+}

@@ -26,7 +26,7 @@ const (
 	// permits are held for longer, the bottleneck is some shard or disk, and more callers would only add to its
 	// backlog. No sample counts as more than longestHold, so that the few requests which wait for a dead shard do not
 	// speak for the rest.
-	quickHold, longestHold, holdSamples = 250 * time.Millisecond, time.Second, 256
+	quickHold, longestHold, holdSamples = 750 * time.Millisecond, time.Second, 64
 )
 
 // ErrOverloaded means that a caller got no permit, and nothing was done.

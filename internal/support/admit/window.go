@@ -10,8 +10,9 @@ import (
 // credential that asks for much at once has a congestion window, as in TCP Vegas. It opens while its requests are about as quick
 // as they were when it was small, and closes when they are not. A herd then waits at the gate, where others can pass it.
 //
-// That costs some throughput, so it is only for a burst beside other credentials. In an overload every refusal slows the
-// requests that were admitted, and a window that closed for that would starve them.
+// That costs some throughput, so it is only for a burst beside other credentials. A window always has room for the credential's
+// usual rate (usual.go). Steady load is slow when the cluster is full, and an overload is slow for its refusals, and a window
+// that closed for either would starve it.
 const (
 	// A credential with fewer than modestPerCore requests is not held back. Any other may have at least leastPerCore under way.
 	modestPerCore, leastPerCore = 24, 4
@@ -23,12 +24,15 @@ const (
 	openEvery = 4
 	// The means are over about so many requests.
 	recentSamples, quietSamples = 32, 256
+	// So many places for each command of a usual span let it have five requests, though each keeps its place for the whole lease.
+	placesPerUsual = 2
 	// A place is leased, so a request that waits for its client or for a dead shard soon makes way.
 	lease = 100 * time.Millisecond
 )
 
 // enterWindow waits for a place in a credential's window. Unless it fails, the caller calls leave, once or more.
 func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave func(), _ error) {
+	g.noteDemand(who.Credential, stage)
 	vacate, err := g.windows.Enter(ctx, who.Credential, who, stage)
 	if err != nil {
 		return nil, err
@@ -45,19 +49,28 @@ func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave 
 	}, nil
 }
 
+// noteDemand keeps a window open for its credential's usual rate.
+func (g *Gate) noteDemand(credential string, stage Stage) {
+	commands, inBurst := 0, false
+	g.handshakes.with(struct{}{}, func(at *queue) { inBurst = at.waiting.len > longQueue && !at.waiting.lasts() })
+	if stage == New && !inBurst { // What drains from a burst of handshakes only seems steady.
+		commands = 1
+	}
+	usual := g.usual.add(credential, commands)
+	g.windows.with(credential, func(at *queue) {
+		at.window.usual = usual * placesPerUsual
+		if inBurst {
+			at.waiting.grownSpans = 0
+		}
+	})
+}
+
 // adjustWindow learns from a request that is about to leave its place.
 func (g *Gate) adjustWindow(credential string, took time.Duration) {
-	crowded, overloaded, inBurst := waiters(g.requests) > maxTurns*g.cores, false, false
-	g.handshakes.with(struct{}{}, func(at *queue) {
-		overloaded = at.waiting.lasts()
-		inBurst = !overloaded && at.waiting.len > longQueue
-	})
+	crowded := waiters(g.requests) > maxTurns*g.cores
 	g.windows.with(credential, func(at *queue) {
 		if g.latest != credential {
 			g.latest, g.sharedAt = credential, time.Now()
-		}
-		if inBurst { // It grows by what drains from the handshakes, and is no overload.
-			at.waiting.grownSpans = 0
 		}
 		w, waiting := &at.window, at.waiting.len
 		isModest := at.running+waiting <= w.modest
@@ -67,7 +80,7 @@ func (g *Gate) adjustWindow(credential string, took time.Duration) {
 			w.opened = (w.modest - w.least) * openEvery
 		case crowded: // More places would only lengthen the queue for turns.
 			w.open(-openEvery)
-		case overloaded || at.waiting.lasts() || time.Since(g.sharedAt) > aloneAfter:
+		case time.Since(g.sharedAt) > aloneAfter:
 			w.open(min(waiting, openEvery))
 		case isQuick:
 			w.open(min(waiting, 1))
@@ -79,7 +92,7 @@ func (g *Gate) adjustWindow(credential string, took time.Duration) {
 
 // window is how many requests one credential may have under way.
 type window struct {
-	least, modest int
+	least, modest, usual int
 	// opened is how far it is beyond the least, in parts of a place.
 	opened int
 	// recentHold is the mean time that a request takes, and quietHold that while the window is small.
@@ -97,7 +110,7 @@ func (m *mean) add(sample time.Duration, over int) {
 }
 
 func (w *window) hasRoom(running, waiting int) bool {
-	return running+waiting < w.modest || running < w.least+w.opened/openEvery
+	return running+waiting < w.modest || running < w.least+w.usual+w.opened/openEvery
 }
 
 func (w *window) open(parts int) { w.opened = max(w.opened+parts, 0) }
