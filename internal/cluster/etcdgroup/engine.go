@@ -118,9 +118,10 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
 	e.public = &Server{e: e, host: m.host}
-	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits), m.host.Sideloads, how.gaps, m.interrupt)
+	node := lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits)
+	e.interceptLog(node, m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
-	e.interceptMessages(m, how)
+	e.interceptMessages(m, node, how)
 	e.interceptWrites()
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))

@@ -159,6 +159,22 @@ func (n *lockedNode) Status() raft.Status {
 	return status
 }
 
+func (n *lockedNode) roleOf(follower uint64) role {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	status := n.raw.BasicStatus()
+	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
+		return outOfStep
+	}
+	inStep := make([]standing, 0, 8)
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id != status.ID && !p.IsLearner && p.State == tracker.StateReplicate {
+			inStep = append(inStep, standing{id, p.Match})
+		}
+	})
+	return roleAmong(inStep, len(n.config.Voters[0]), follower)
+}
+
 func (n *lockedNode) Ready() <-chan raft.Ready {
 	_ = n.do(func() {}) // The first is what the node has started with.
 	return n.ready

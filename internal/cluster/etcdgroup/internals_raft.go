@@ -18,7 +18,7 @@ import (
 // etcd starts its transport before it can be stopped. That one hears nothing meanwhile, since no member grants it a stream.
 
 // interceptMessages must be called before the server starts.
-func (e *engine) interceptMessages(m *Member, how startOptions) {
+func (e *engine) interceptMessages(m *Member, node *lockedNode, how startOptions) {
 	server, slot := e.EtcdServer, transportOf(e.EtcdServer)
 	stopped := (*slot).(*rafthttp.Transport)
 	stopped.Stop()
@@ -43,8 +43,9 @@ func (e *engine) interceptMessages(m *Member, how startOptions) {
 		}
 	}
 	e.sender = &sender{
-		Transporter: e.transport, guard: guard, mark: how.mark, keeper: e.keeper, dozer: e.dozer, creds: m.host.creds,
-		applied: server.AppliedIndex, distrusted: &m.distrusted, held: map[uint64]*raftpb.Message{},
+		Transporter: &coalescer{Transporter: e.transport, roleOf: node.roleOf, held: map[uint64]*raftpb.Message{}},
+		guard:       guard, mark: how.mark, keeper: e.keeper, dozer: e.dozer, creds: m.host.creds,
+		applied: server.AppliedIndex, distrusted: &m.distrusted, pausable: e.transport,
 	}
 	*slot = e.sender
 }
@@ -96,10 +97,10 @@ func (g *staleAckGuard) Process(ctx context.Context, m *raftpb.Message) error {
 }
 
 // Pause implements rafthttp.Pausable, which etcd expects of its transport when a test calls PauseSending.
-func (c *sender) Pause() { c.Transporter.(rafthttp.Pausable).Pause() }
+func (c *sender) Pause() { c.pausable.Pause() }
 
 // Resume implements rafthttp.Pausable.
-func (c *sender) Resume() { c.Transporter.(rafthttp.Pausable).Resume() }
+func (c *sender) Resume() { c.pausable.Resume() }
 
 // The two terms.
 //

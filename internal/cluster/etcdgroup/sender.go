@@ -13,23 +13,16 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
-// noticeDelay is how long a follower may go without hearing that an entry is committed.
-const noticeDelay = 25 * time.Millisecond
-
-// sender sees every Raft message that a member sends. It drops those that the watermark forbids, notes the
-// member's term and acknowledgements, and coalesces commit notices.
-//
-// The last of those halves Raft's traffic. As soon as an entry is committed the leader sends each follower
-// an empty append to say so, and each answers. No write waits for that notice, and the next append says the
-// same. So the sender holds a notice back for a moment, and drops it if another append comes.
-// Raft is correct however its messages are delayed or lost.
+// sender sees every Raft message that a member sends. It drops those that the watermark forbids, encloses sideloads, and notes the
+// member's term and acknowledgements.
 type sender struct {
 	rafthttp.Transporter
-	guard  *staleAckGuard
-	mark   watermark
-	keeper *keeper
-	dozer  *dozer
-	creds  *rpc.Credentials
+	pausable rafthttp.Pausable
+	guard    *staleAckGuard
+	mark     watermark
+	keeper   *keeper
+	dozer    *dozer
+	creds    *rpc.Credentials
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
 	// term is that of the latest message. It rises before the message leaves.
@@ -41,9 +34,6 @@ type sender struct {
 	distrusted *atomic.Bool
 
 	mu sync.Mutex
-	// held has the notice that waits for each follower. timer is running if any does.
-	held  map[uint64]*raftpb.Message
-	timer *time.Timer
 	// loaded has the last append with entries that each follower was sent.
 	loaded map[uint64]loadedAppend
 }
@@ -81,10 +71,13 @@ func (c *sender) load(m *raftpb.Message, made enclosures) bool {
 
 // Send implements rafthttp.Transporter.
 func (c *sender) Send(messages []*raftpb.Message) {
+	if len(messages) == 0 {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	enclosed := enclosures{}
-	for i, m := range messages {
+	enclosed, passed := enclosures{}, messages[:0]
+	for _, m := range messages {
 		c.dozer.notice(m)
 		// A pre-vote binds no one, and names a term that may never begin.
 		if kind := m.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
@@ -107,21 +100,10 @@ func (c *sender) Send(messages []*raftpb.Message) {
 			c.answered.Store(true)
 		case m.GetType() == raftpb.MsgHeartbeatResp:
 			c.answered.Store(true)
-		case m.GetType() != raftpb.MsgApp:
-		case len(m.Entries) > 0:
-			delete(c.held, m.GetTo())
-		default:
-			c.held[m.GetTo()] = m
-			if c.timer == nil {
-				c.timer = time.AfterFunc(noticeDelay, c.release)
-			}
-			continue
 		}
-		c.Transporter.Send(messages[i : i+1])
+		passed = append(passed, m)
 	}
-	if len(c.held) == 0 && c.timer != nil && c.timer.Stop() {
-		c.timer = nil
-	}
+	c.Transporter.Send(passed)
 }
 
 // SendSnapshot implements rafthttp.Transporter. A member may be distrusted for what no inspection would find in a copy.
@@ -132,14 +114,4 @@ func (c *sender) SendSnapshot(m *snap.Message) {
 		return
 	}
 	c.Transporter.SendSnapshot(m)
-}
-
-func (c *sender) release() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, m := range c.held {
-		c.Transporter.Send([]*raftpb.Message{m})
-	}
-	clear(c.held)
-	c.timer = nil
 }

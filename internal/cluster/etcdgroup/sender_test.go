@@ -2,7 +2,6 @@ package etcdgroup
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,35 +20,8 @@ type recorder struct {
 
 func (r recorder) Send(messages []*raftpb.Message) {
 	for _, m := range messages {
-		r.sent <- fmt.Sprintf("to %d: %d entries, commit %d", m.GetTo(), len(m.Entries), m.GetCommit())
+		r.sent <- fmt.Sprintf("%v to %d: %d after %d, commit %d", m.GetType(), m.GetTo(), len(m.Entries), m.GetIndex(), m.GetCommit())
 	}
-}
-
-func TestANoticeOfCommitGoesOnlyIfNoAppendSaysTheSame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := recorder{sent: make(chan string, 8)}
-		c := &sender{keeper: new(keeper), dozer: new(dozer), creds: rpctest.Credentials(t), Transporter: r, held: map[uint64]*raftpb.Message{}}
-		send := func(to, commit uint64, entries int) {
-			c.Send([]*raftpb.Message{{Type: raftpb.MsgApp.Enum(), To: &to, Commit: &commit, Entries: make([]*raftpb.Entry, entries)}})
-		}
-		expect := func(want ...string) {
-			t.Helper()
-			var got []string
-			for len(r.sent) > 0 {
-				got = append(got, <-r.sent)
-			}
-			if !slices.Equal(got, want) {
-				t.Errorf("sent %q, want %q", got, want)
-			}
-		}
-		send(2, 7, 0)
-		send(3, 7, 0)
-		send(3, 8, 0)
-		send(2, 8, 1)
-		expect("to 2: 1 entries, commit 8")
-		time.Sleep(2 * noticeDelay)
-		expect("to 3: 0 entries, commit 8")
-	})
 }
 
 func TestAProbeWithSideloadsIsNotRepeatedWhileItMayBeOnItsWay(t *testing.T) {
