@@ -41,11 +41,8 @@ var (
 		return victim.Resume
 	}}
 	// SlowDisk lets the victim answer pings, while each sync takes longer than an election.
-	SlowDisk = Fault{Name: "slow-disk", Begin: func(_ *Cluster, victim, _ *Node) func() {
-		victim.SetSyncTime(500 * time.Millisecond)
-		return func() { victim.SetSyncTime(0) }
-	}}
-	Kill = Fault{Name: "kill", Begin: func(_ *Cluster, victim, _ *Node) func() {
+	SlowDisk = SlowSyncs(500 * time.Millisecond)
+	Kill     = Fault{Name: "kill", Begin: func(_ *Cluster, victim, _ *Node) func() {
 		victim.Kill()
 		return victim.Start
 	}}
@@ -62,6 +59,23 @@ var (
 	// Faults has all of them.
 	Faults = []Fault{Isolate, Mute, Deaf, LostReplies, Unreachable, Link, MuteLink, DeafLink, Pause, SlowDisk, Kill, RollBack, Wipe}
 )
+
+// SlowSyncs adds to the time of each of the victim's syncs.
+func SlowSyncs(by time.Duration) Fault {
+	return Fault{Name: "slow-disk", Begin: func(_ *Cluster, victim, _ *Node) func() {
+		victim.SetSyncTime(by)
+		return func() { victim.SetSyncTime(0) }
+	}}
+}
+
+// SlowLink delays all that the victim sends.
+func SlowLink(by time.Duration) Fault {
+	return Fault{Name: "slow-link", Begin: func(c *Cluster, victim, _ *Node) func() {
+		c.Say("  packets from %s take %v more", victim, by)
+		c.network.Delay(victim.Host, by)
+		return func() { c.network.Delay(victim.Host, 0) }
+	}}
+}
 
 // Cut loses the packets of the flows between nodes that it matches, until heal is called.
 func (c *Cluster) Cut(name string, matches func(network.Flow) bool) (heal func()) {

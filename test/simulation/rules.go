@@ -15,9 +15,14 @@ import (
 // Failover is the rule that while a node is killed, paused or isolated, each write through another is answered within a time.
 // A push that takes a folder's name for a ref may wait longer, since it waits for new epochs even with no fault.
 func Failover(within time.Duration) Rule {
+	return FailoverFrom([]Fault{Kill, RollBack, Wipe, Pause, Isolate}, within)
+}
+
+// FailoverFrom is Failover for other faults.
+func FailoverFrom(faults []Fault, within time.Duration) Rule {
 	return func(r *record.Record) []*record.Violation {
 		mayWait := takingFolders(r.Ops)
-		return ofWrites("failover", []Fault{Kill, RollBack, Wipe, Pause, Isolate}, func(op *record.Op, atVictim bool, waited time.Duration) bool {
+		return ofWrites("failover", faults, func(op *record.Op, atVictim bool, waited time.Duration) bool {
 			isInTime := waited <= within || mayWait[op.Start]
 			return atVictim || op.Unready || op.Answered() && isInTime
 		})(r)

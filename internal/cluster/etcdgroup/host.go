@@ -23,7 +23,6 @@ const (
 	methodAdmit     rpc.Method = "group.admit"
 	methodDigest    rpc.Method = "group.digest"
 	methodSlow      rpc.Method = "group.slow"
-	methodSlowDisk  rpc.Method = "group.slow_disk"
 	methodRefound   rpc.Method = "group.refound"
 	methodResume    rpc.Method = "group.resume"
 	methodReach     rpc.Method = "group.reach"
@@ -81,7 +80,6 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
 	handle(h, server, methodSlow, (*Member).slowVoters)
-	handle(h, server, methodSlowDisk, (*Member).hasSlowDisk)
 	handle(h, server, methodRefound, (*Member).refound)
 	handle(h, server, methodResume, (*Member).resume)
 	handle(h, server, methodReach, (*Member).reach)

@@ -272,16 +272,18 @@ func (m *Member) handOver(ctx context.Context, e *engine) error {
 }
 
 // chooseTransferee returns the first voter to say that it serves and is staying, or else any that runs. One that
-// is slow is chosen only for want of another.
+// has lately been slow is chosen only for want of another.
 func (m *Member) chooseTransferee(ctx context.Context, e *engine) (transferee MemberInfo, isIdeal bool) {
 	plan := m.plan()
 	voters := slices.DeleteFunc(e.members().Voters(), func(member MemberInfo) bool { return member.Addr == m.host.addr })
-	slow := m.slowAmong(voters)
 	ideal := func(r Report) bool {
 		return r.fitToLead() &&
 			slices.ContainsFunc(voters, func(member MemberInfo) bool { return member.ID == r.MemberID && plan.has(member.Addr) })
 	}
-	best := func(r Report) bool { return ideal(r) && !slices.Contains(slow, r.MemberID) }
+	best := func(r Report) bool {
+		addr, _ := e.public.AddrOf(r.MemberID)
+		return ideal(r) && !m.host.client.OnProbation(addr)
+	}
 	reports := poll(ctx, m.host.client, m.group, []string{m.host.addr}, timeouts.Probe, best)
 	for _, member := range voters {
 		switch report := reports[member.Addr]; {

@@ -6,48 +6,31 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group then
 // goes at that leader's pace. A hand-over would need the leader's disk, cores and links, which are what is
-// lacking. So the followers replace it. If a majority of the voters judge the leader slow (see package rpc) and
-// each other healthy, they drop its messages and stand, as if it had fallen silent. Raft allows any
+// lacking. So the followers replace it. If a majority of the voters judge the leader very slow (see package rpc) and
+// each other not, they drop its messages and stand, as if it had fallen silent. Raft allows any
 // message to be lost, so a wrong judgement costs an election and no more.
 //
-// The old leader does not get the lead back while it is slow: Raft's pre-vote keeps it from unseating its
-// successor, and chooseTransferee passes it over. Nor can it help to replace that successor, so if slowness
-// follows the lead, elections are as far apart as its probations are long.
+// The old leader does not get the lead back until it has served its probation: Raft's pre-vote keeps it from unseating its
+// successor, and hand-overs pass it by.
 const (
 	// The leader is judged once in judgeChecks of the failure detector.
 	judgeChecks = 3
 	// Voters are probed until probeFor after the last commit. An idle group loses nothing by a slow leader.
 	probeFor = time.Second
+	// If slowness follows the lead, then after standsAtOnce a member stands only once in standEvery.
+	standsAtOnce, standEvery = 3, 10 * time.Second
 )
-
-// worthAnElection reports whether a group would gain by replacing a slow leader. While most peers' replies queue, a leader
-// lags because it has the most to do, and so would its successor. It is then replaced only for its disk.
-func (m *Member) worthAnElection(ctx context.Context, e *engine, leader uint64) bool {
-	if m.host.client.Queueing() < queueingPerPatience {
-		return true
-	}
-	addr, _ := e.public.AddrOf(leader)
-	if !m.host.client.Slow(addr) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
-	defer cancel()
-	slowDisk, _ := ask[bool](ctx, m.host.client, addr, m.group, methodSlowDisk, struct{}{}) // Silence is for the failure detector.
-	return slowDisk
-}
-
-func (m *Member) hasSlowDisk(context.Context, struct{}) (bool, error) {
-	return m.host.server.SlowDisk(), nil
-}
 
 // replaceSlowLeaders runs for as long as the engine does.
 func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
+	stands := rate.NewLimiter(rate.Every(standEvery), standsAtOnce)
 	var committed uint64
 	var committedAt time.Time
 	for e.dozer.beat(ctx, judgeChecks*timeouts.LeaderCheck) {
@@ -57,14 +40,14 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 		leader := e.Lead()
 		follows := leader != raft.None && !e.leads()
 		mayJudge := follows && time.Since(committedAt) <= probeFor
-		if !mayJudge || !m.worthAnElection(ctx, e, leader) {
+		if !mayJudge {
 			continue
 		}
 		voters := e.members().Voters()
 		for _, member := range voters {
 			m.host.client.Probe(member.Addr)
 		}
-		if m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader {
+		if m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader && stands.Allow() {
 			m.log.Warn("the leader is slow, and is being replaced; check that node's disk, load and network")
 			slowLeaders.Inc()
 			e.sender.guard.ignored.Store(leader)
@@ -102,7 +85,7 @@ func (m *Member) majorityFindsSlow(ctx context.Context, e *engine, voters Member
 	return false
 }
 
-// slowVoters returns the IDs of the members that this member judges slow. One that could not lead has no say.
+// slowVoters returns the IDs of the members that this member judges very slow. One that could not lead has no say.
 func (m *Member) slowVoters(context.Context, struct{}) ([]uint64, error) {
 	e := m.serving.Load()
 	if e == nil || m.leaving.Load() {
@@ -113,7 +96,7 @@ func (m *Member) slowVoters(context.Context, struct{}) ([]uint64, error) {
 
 func (m *Member) slowAmong(members Members) (slow []uint64) {
 	for _, member := range members {
-		if m.host.client.Slow(member.Addr) {
+		if m.host.client.VerySlow(member.Addr) {
 			slow = append(slow, member.ID)
 		}
 	}

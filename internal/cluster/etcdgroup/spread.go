@@ -34,7 +34,7 @@ func (m *Member) preferredLeader(ctx context.Context, e *engine) (MemberInfo, bo
 	addr := m.plan().Leader
 	preferred, isMember := e.members().at(addr)
 	another := isMember && addr != m.host.addr
-	if !another || !m.host.client.Healthy(addr) {
+	if !another || !m.host.client.Alive(addr) || m.host.client.OnProbation(addr) {
 		return MemberInfo{}, false
 	}
 	report := Poll(ctx, m.host.client, m.group, []string{addr})[addr]

@@ -35,7 +35,9 @@ const (
 	// A busy machine pauses for a few rounds whenever it collects garbage, so a peer is an outlier only once it
 	// is late in most of the last rounds. What is reported says more, and need only be late in a few.
 	lateRounds, ofRounds, reportedRounds = 6, 8, 3
-	// It stays one for a probation, which it serves by rounds in which it lags by half as much at most. Any
+	// It is very slow for as long as it is late in the same way by these. A machine that is merely the busiest is not.
+	veryLateFactor, veryLateMargin = 10, 15 * time.Millisecond
+	// An outlier stays one for a probation, which it serves by rounds in which it lags by half as much at most. Any
 	// other round sets it back. A relapse within maxProbation makes the next probation longer, so a
 	// peer that is slow only under load is seldom given that load again.
 	minProbation, maxProbation = 4 * time.Second, 32 * time.Second
@@ -67,11 +69,30 @@ func (c *Client) Healthy(addr string) bool { return !c.Slow(addr) && c.Alive(add
 // Slow reports whether the node at addr has lately lagged behind the others. This node itself can
 // be slow only by its machine. Asking about a slow peer has it probed, so that it can recover.
 func (c *Client) Slow(addr string) bool {
+	return c.verdict(addr, func(r *record) bool { return r.slow.Load() })
+}
+
+// VerySlow reports whether a node lags so far behind the others, at present, that to replace it as a leader is worth an election.
+// Unlike Slow, it holds for any number of nodes, and ends as soon as the lag does.
+func (c *Client) VerySlow(addr string) bool {
+	return c.verdict(addr, func(r *record) bool { return r.verySlow.Load() })
+}
+
+// OnProbation reports whether a node has lately lagged, even if others lag more and so it is not Slow.
+func (c *Client) OnProbation(addr string) bool {
+	return c.verdict(addr, func(r *record) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.outlier
+	})
+}
+
+func (c *Client) verdict(addr string, holds func(*record) bool) bool {
 	if c.isSelf(addr) {
-		return c.own.slow.Load()
+		return holds(&c.own)
 	}
 	p := c.known(addr)
-	if p == nil || !p.health.slow.Load() {
+	if p == nil || !holds(&p.health) {
 		return false
 	}
 	c.mu.RLock()
@@ -117,6 +138,10 @@ func claim(last *atomic.Int64, gap time.Duration) bool {
 type lag struct{ waited, reported time.Duration }
 
 func (l lag) total() time.Duration { return l.waited + l.reported }
+
+func (l lag) scaled(factor int, margin time.Duration) lag {
+	return lag{time.Duration(factor)*l.waited + margin, time.Duration(factor)*l.reported + margin}
+}
 
 // medianOf takes each kind apart, so that a queue for cores which all peers share hides no delay.
 func medianOf(lags []lag) (median lag) {
@@ -194,8 +219,8 @@ type outlier struct {
 
 // record is the evidence on one node, and the verdict.
 type record struct {
-	slow  atomic.Bool
-	heard atomic.Int64
+	slow, verySlow atomic.Bool
+	heard          atomic.Int64
 
 	mu sync.Mutex
 	// The round under way has had so many replies, with this much lag in all.
@@ -206,13 +231,31 @@ type record struct {
 	measured time.Duration
 	distance distance
 	// smoothed follows the total lag over about ofRounds, and ranks the outliers.
-	smoothed time.Duration
-	// waitedLate has a bit for each of the last rounds, the newest lowest. reportedLate counts rounds in a row.
-	waitedLate   uint8
-	reportedLate int
+	smoothed       time.Duration
+	late, veryLate lateness
 	// An outlier has served clean of its probation. Any other node ended its last one at recovered.
 	outlier                     bool
 	probation, clean, recovered time.Duration
+}
+
+// lateness is how a node's last rounds have compared with some limit.
+type lateness struct {
+	// waited has a bit for each of them, the newest lowest. reported counts rounds in a row.
+	waited   uint8
+	reported int
+}
+
+// add takes one more round, and reports whether enough have been late.
+func (l *lateness) add(round, limit lag) bool {
+	l.waited <<= 1
+	if round.waited > limit.waited {
+		l.waited |= 1
+	}
+	l.reported++
+	if round.reported <= limit.reported {
+		l.reported = 0
+	}
+	return bits.OnesCount8(l.waited) >= lateRounds || l.reported >= reportedRounds
 }
 
 func (r *record) add(l lag) {
@@ -244,20 +287,13 @@ func (r *record) judge(usual lag, compared bool, now time.Duration) (_ time.Dura
 		return r.smoothed, r.outlier
 	}
 	r.smoothed += (r.last.total() - r.smoothed) / smoothedRounds
-	limit := lag{lateFactor*usual.waited + lateMargin, lateFactor*usual.reported + lateMargin}
+	r.verySlow.Store(r.veryLate.add(r.last, usual.scaled(veryLateFactor, veryLateMargin)))
+	limit := usual.scaled(lateFactor, lateMargin)
 	if r.outlier {
 		r.serveProbation(r.last.waited <= limit.waited/2 && r.last.reported <= limit.reported/2, now)
 		return r.smoothed, r.outlier
 	}
-	r.waitedLate <<= 1
-	if r.last.waited > limit.waited {
-		r.waitedLate |= 1
-	}
-	r.reportedLate++
-	if r.last.reported <= limit.reported {
-		r.reportedLate = 0
-	}
-	if bits.OnesCount8(r.waitedLate) >= lateRounds || r.reportedLate >= reportedRounds {
+	if r.late.add(r.last, limit) {
 		r.beginProbation(now)
 	}
 	return r.smoothed, r.outlier
@@ -269,7 +305,7 @@ func (r *record) beginProbation(now time.Duration) {
 	} else {
 		r.probation = min(relapseFactor*r.probation, maxProbation)
 	}
-	r.outlier, r.clean, r.waitedLate, r.reportedLate = true, 0, 0, 0
+	r.outlier, r.clean, r.late = true, 0, lateness{}
 }
 
 func (r *record) serveProbation(clean bool, now time.Duration) {
@@ -302,17 +338,6 @@ func (r *record) setSlow(slow bool, addr string, usual lag) {
 type machineLag struct {
 	// syncBegan is when the sync under way did, or zero.
 	syncBegan, lastSync, coreWait atomic.Int64
-	// slowSyncs counts those in a row that took over slowSync.
-	slowSyncs atomic.Int64
-}
-
-const slowSync = 100 * time.Millisecond
-
-// SlowDisk reports whether this node's last few syncs were all slow, or one has taken as long as they would.
-func (s *Server) SlowDisk() bool {
-	began := time.Duration(s.machine.syncBegan.Load())
-	hangs := began != 0 && uptime()-began > reportedRounds*slowSync
-	return hangs || s.machine.slowSyncs.Load() >= reportedRounds
 }
 
 func (m *machineLag) lag() time.Duration {
@@ -328,13 +353,7 @@ func (s *Server) TimeDisk(write func()) {
 	began := uptime()
 	s.machine.syncBegan.Store(int64(began))
 	write()
-	took := uptime() - began
-	if took > slowSync {
-		s.machine.slowSyncs.Add(1)
-	} else {
-		s.machine.slowSyncs.Store(0)
-	}
-	s.machine.lastSync.Store(int64(took))
+	s.machine.lastSync.Store(int64(uptime() - began))
 	s.machine.syncBegan.Store(0)
 }
 

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/support/timeouts"
-
-	"coppice.dev/coppice/test/knownbug"
 )
 
 const ms = time.Millisecond
@@ -46,6 +44,15 @@ func (p *panel) rounds(n int, lags ...time.Duration) (slow []int) {
 		}
 	}
 	return slow
+}
+
+func (p *panel) verySlow() (which []int) {
+	for i := range len(p.peers) {
+		if p.peer(fmt.Sprint(i)).health.verySlow.Load() {
+			which = append(which, i)
+		}
+	}
+	return which
 }
 
 func TestOnlyAPeerThatLagsBehindTheOthersIsSlow(t *testing.T) {
@@ -143,13 +150,28 @@ func TestProbationNeedsAnswersAndGrowsAfterARelapse(t *testing.T) {
 	}
 }
 
-// Two followers replace a slow leader only if neither finds the other slow.
-func TestAPeerThatIsQuickAgainIsNotSlowBesideOneThatLags(t *testing.T) {
-	knownbug.Expect(t, "probation-keeps-a-slow-leader", `\[0 1\] are slow`)
+// Two followers replace a very slow leader only if neither finds the other so.
+func TestAPeerThatIsQuickAgainIsNotVerySlowBesideOneThatLags(t *testing.T) {
 	p := newPanel()
 	p.rounds(lateRounds, ms, 50*ms)
-	if slow := p.rounds(3*lateRounds, time.Second, ms); !slices.Equal(slow, []int{0}) {
-		t.Errorf("%v are slow", slow)
+	if got := p.verySlow(); !slices.Equal(got, []int{1}) {
+		t.Errorf("at first %v are very slow", got)
+	}
+	p.rounds(lateRounds, time.Second, ms)
+	if got := p.verySlow(); !slices.Equal(got, []int{0}) || !p.peer("1").health.outlier {
+		t.Errorf("%v are very slow, or a probation has ended early", got)
+	}
+}
+
+func TestOnFullMachinesOnlyOneThatIsStarvedIsVerySlow(t *testing.T) {
+	p := newPanel()
+	p.reported = map[int]time.Duration{0: 8 * ms, 1: 8 * ms, 2: 8 * ms, 3: 8 * ms, 4: 40 * ms, 5: 20 * ms, 6: 400 * ms}
+	for range 10 {
+		p.rounds(6, 10*ms, 10*ms, 10*ms, 10*ms, 80*ms, 300*ms, 10*ms)
+		p.rounds(4, 10*ms, 10*ms, 10*ms, 10*ms, 500*ms, 300*ms, 10*ms) // The busy one pauses.
+		if got := p.verySlow(); !slices.Equal(got, []int{5, 6}) {
+			t.Fatalf("%v are very slow", got)
+		}
 	}
 }
 
@@ -311,16 +333,4 @@ func TestPeersArePingedLaterWhileRepliesQueue(t *testing.T) {
 	if slack := time.Duration(p.slack.Load()); slack < 150*ms {
 		t.Errorf("with replies that take 50 ms the slack is %v", slack)
 	}
-}
-
-func TestADiskIsSlowOnlyAfterSomeSlowSyncsInARow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var s Server
-		for i, took := range []time.Duration{time.Second, time.Second, ms, 150 * ms, 150 * ms, 150 * ms, ms} {
-			s.TimeDisk(func() { time.Sleep(took) })
-			if slow := s.SlowDisk(); slow != (i == 5) {
-				t.Errorf("after sync %d it is slow: %v", i, slow)
-			}
-		}
-	})
 }

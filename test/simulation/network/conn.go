@@ -43,7 +43,7 @@ func (p *pipe) send(data []byte) {
 }
 
 func (p *pipe) transmit(data []byte, at time.Time) {
-	due := at.Add(latency())
+	due := at.Add(latency() + p.network.delays[p.flow.From])
 	if data == nil {
 		p.endsAt = due
 	}

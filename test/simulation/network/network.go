@@ -38,6 +38,7 @@ type Network struct {
 	// stalled has the pipes that have lost something, and have yet to send it again.
 	stalled map[*pipe]bool
 	cuts    map[*func(Flow) bool]bool
+	delays  map[netip.Addr]time.Duration
 	dials   uint16
 }
 
@@ -45,6 +46,7 @@ type Network struct {
 func New() *Network {
 	return &Network{
 		listeners: map[netip.AddrPort]*listener{}, conns: map[*conn]bool{}, stalled: map[*pipe]bool{}, cuts: map[*func(Flow) bool]bool{},
+		delays: map[netip.Addr]time.Duration{},
 	}
 }
 
@@ -52,6 +54,13 @@ func New() *Network {
 func (n *Network) Cut(matches func(Flow) bool) (heal func()) {
 	n.changeCuts(func() { n.cuts[&matches] = true })
 	return func() { n.changeCuts(func() { delete(n.cuts, &matches) }) }
+}
+
+// Delay adds to the time of each packet that a host sends from now on.
+func (n *Network) Delay(host netip.Addr, by time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delays[host] = by
 }
 
 func (n *Network) changeCuts(change func()) {
