@@ -14,8 +14,6 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
-
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // strainedShard takes 10 s for each call, or a minute if it is swamped.
@@ -97,7 +95,7 @@ func TestUnderStrainMembersMayBeSilentForLongerButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := newQuietShard()
 		pool := conn.NewPool(shard, shard)
-		time.Sleep(9*time.Second - time.Millisecond)
+		time.Sleep(3200*time.Millisecond - time.Millisecond)
 		if got := pool.Shard(1).Patience(); got != 24*time.Second || pool.Down(1) {
 			t.Errorf("starved members passed for silent, and got %v", got)
 		}
@@ -106,12 +104,6 @@ func TestUnderStrainMembersMayBeSilentForLongerButNotForEver(t *testing.T) {
 			t.Errorf("silent members passed for starved, and got %v", got)
 		}
 	})
-}
-
-func TestUnderStrainACallEndsOnceItsShardCountsAsSilent(t *testing.T) {
-	timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{MachineLag: time.Second} })
-	defer timeouts.FollowStrain(nil)
-	expectSilentShardGivenUp(t, 9*time.Second)
 }
 
 func expectSilentShardGivenUp(t *testing.T, after time.Duration) {
@@ -128,7 +120,6 @@ func expectSilentShardGivenUp(t *testing.T, after time.Duration) {
 func TestACallGivesUpOnASilentShardAfterFourSeconds(t *testing.T) {
 	expectSilentShardGivenUp(t, 4*time.Second)
 	t.Run("under strain", func(t *testing.T) {
-		knownbug.Expect(t, "overload-passes-for-dead-shards", "the call ended after 9s")
 		timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{MachineLag: time.Second} })
 		defer timeouts.FollowStrain(nil)
 		expectSilentShardGivenUp(t, 4*time.Second)
