@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -297,5 +298,38 @@ func TestSteadyLoadIsNotHeldBackWhenItsRequestsTurnSlow(t *testing.T) {
 		fleet, modest := s.offer("fleet", 8*capacity, 8*time.Second), s.offer("modest", 80, 8*time.Second)
 		fleet.require(t, "the fleet", 8*capacity, 200*time.Millisecond)
 		modest.require(t, "a modest credential", 80, 200*time.Millisecond)
+	})
+}
+
+// However many requests a credential has that are long, they get no more turns than another's few.
+func TestOneCredentialsLongWorkHasTheCoreAloneAndHalfInCompany(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		ctx, stop := context.WithCancel(t.Context())
+		var all sync.WaitGroup
+		defer all.Wait()
+		defer stop()
+		grind := func(credential string, requests int) (slices *atomic.Int64) {
+			slices = new(atomic.Int64)
+			for range requests {
+				all.Go(func() {
+					for ctx.Err() == nil && s.gate.Slice(ctx, Caller{Credential: credential}, true) == nil {
+						s.core.work(requestCost)
+						slices.Add(1)
+					}
+				})
+			}
+			return slices
+		}
+		hog := grind("hog", 100)
+		time.Sleep(time.Second)
+		if alone := hog.Swap(0); alone < 950 {
+			t.Errorf("alone, it had the core for %d ms of a second", alone)
+		}
+		other := grind("other", maxTurns)
+		time.Sleep(time.Second)
+		if hog.Load() > 525 || other.Load() < 475 {
+			t.Errorf("in company, it had the core for %d ms of a second, and the other for %d", hog.Load(), other.Load())
+		}
+		s.offer("modest", 100, time.Second).require(t, "short commands", 100, 30*time.Millisecond)
 	})
 }

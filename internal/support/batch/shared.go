@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/stack"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 // Shared is a call that all who are waiting share. The zero value makes one call at a time.
@@ -79,6 +80,7 @@ func (c *Call[T]) Done() <-chan struct{} { return c.done }
 
 // Wait returns the outcome of the call, or the error of ctx if that ends first.
 func (c *Call[T]) Wait(ctx context.Context) (none T, _ error) {
+	defer trace.Of(ctx).Stage("shared_work", time.Now())
 	select {
 	case <-c.done:
 		return c.value, c.err

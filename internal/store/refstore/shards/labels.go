@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/trace"
 )
 
 const (
@@ -44,6 +45,7 @@ func (c *labelCall) Weight() int {
 
 // Labelled implements refstore.Store.
 func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	defer trace.Of(ctx).Stage("owner_tables", time.Now())
 	if q.Partial && c.lacksAShard() {
 		return c.labelledAtShards(ctx, q, 0)
 	}
@@ -107,9 +109,10 @@ func (c *Client) answerLabelCalls(calls []*labelCall) {
 func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	body := message.Encode(req.Fields)
+	body, method := message.Encode(req.Fields), proto.MethodLabelled
+	method.Lengthy = slices.ContainsFunc(req, func(q proto.LabelQuery) bool { return q.Limit > maxSmallLimit })
 	results, err := c.gather(ctx, refstore.Range{Partial: req[0].Partial}, func(s *shard, answers chan<- partialResult) {
-		s.askForPart(ctx, proto.MethodLabelled, body, answers)
+		s.askForPart(ctx, method, body, answers)
 	})
 	if err != nil && !errors.Is(err, refstore.ErrPartial) {
 		return nil, err

@@ -67,6 +67,16 @@ func (s *Shard) Patience() time.Duration {
 	return timeouts.ShardCall
 }
 
+// patienceFor is Patience for one kind of call. A lengthy one has longer, for as long as the shard is up.
+func (s *Shard) patienceFor(m proto.Method) time.Duration {
+	const lengthyCalls = 6
+	answers := func(addr string) bool { return s.Pool.Calls.AliveWithin(addr, timeouts.ShardDown) }
+	if m.Lengthy && s.hasMajority(answers) && !s.Unreachable() {
+		return lengthyCalls * timeouts.ShardCall
+	}
+	return s.Patience()
+}
+
 // Locate returns the address of a member that can answer, and waits for one if none is known.
 func (s *Shard) Locate(ctx context.Context) (string, error) {
 	deadline, began := refstore.DeadlineOf(ctx).Begin(), time.Now()

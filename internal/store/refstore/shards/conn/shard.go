@@ -83,7 +83,7 @@ func (s *Shard) LastSeen() *Sighting { return s.seen.Load() }
 
 // Call repeats an idempotent call until some member answers it, and decodes the answer into reply.
 func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply message.Fields) error {
-	ctx, cancel := timeouts.WithLimit(ctx, timeouts.ShardCall, s.Patience)
+	ctx, cancel := timeouts.WithLimit(ctx, timeouts.ShardCall, func() time.Duration { return s.patienceFor(m) })
 	defer cancel()
 	for {
 		addr, err := s.Locate(ctx)

@@ -68,6 +68,33 @@ func TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot(t *testing.T) {
 	})
 }
 
+// largeShard is prompt but for its owner tables.
+type largeShard struct{ strainedShard }
+
+func (s *largeShard) Queueing() time.Duration { return 0 }
+
+func (s *largeShard) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	if m == proto.MethodLabelled.Name {
+		return s.strainedShard.Call(ctx, addr, m, req)
+	}
+	return s.busyLeader.Call(ctx, addr, m, req)
+}
+
+func TestOnlyALengthyCallIsAwaitedWithNoStrainAndOnlyWhileItsShardAnswers(t *testing.T) {
+	for _, c := range []struct{ lengthy, silent, answered bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			shard, method, began := new(largeShard), proto.MethodLabelled, time.Now()
+			method.Lengthy, method.Linearizable = c.lengthy, false
+			time.AfterFunc(time.Second, func() { shard.silent.Store(c.silent) })
+			err := conn.NewPool(shard, shard).Shard(1).Call(t.Context(), method, nil, proto.Ignored)
+			if took := time.Since(began); (err == nil) != c.answered || err != nil && took != timeouts.ShardCall {
+				t.Errorf("with %+v, the call ended after %v with %v", c, took, err)
+			}
+		})
+	}
+}
+
 // quietShard has answered nothing since some time, and never will.
 type quietShard struct {
 	strainedShard

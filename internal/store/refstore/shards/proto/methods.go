@@ -14,6 +14,8 @@ type Method struct {
 	Name rpc.Method
 	// Bulk replies may be large or late. They must not delay small ones, nor have the member pinged as often.
 	Bulk bool
+	// Lengthy calls read thousands of records, so to be slow says nothing of the shard.
+	Lengthy bool
 	// Linearizable calls see every write that was acknowledged before they began.
 	Linearizable bool
 	// LeaderConfirms calls leave the barrier to the leader. That takes a trip more, but all its callers share that trip.

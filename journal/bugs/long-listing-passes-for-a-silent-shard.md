@@ -1,0 +1,13 @@
+# A long listing passed for a silent shard
+
+**Found by** `TestBystandersPushBesideEveryAttack/many-refs`, in two runs of the whole suite. A bystander's advertisement got 503, "shard 1 did not answer in time".
+
+**Wrong guesses.** That the machine had stalled, and that the gate had held the request back.
+
+**Cause.** The log of slow requests showed the bystander's advertisements take 2.0, 3.5 and 4.2 s, at a load of 200 with the race detector, and none of that in a queue. They fell to 0.7 s
+once the other token had over 10,000 refs. Both give one user name, so until then the bystander is shown all of those, and one call to the owner tables reads every record.
+That call had the 4 s of any other. The shard's other replies were prompt, so nothing stretched. That this call is the one that ran out of time is inferred, since the 503 itself did not recur.
+
+**Fix.** A query for over 512 refs has 24 s while most of its shard's members answer. An advertisement still has 10 s in all.
+
+**Test.** `TestOnlyALengthyCallIsAwaitedWithNoStrainAndOnlyWhileItsShardAnswers`.
