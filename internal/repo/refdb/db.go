@@ -48,6 +48,7 @@ type DB struct {
 	brokenSeals *otter.Cache[cluster.RepoID, brokenSeal]
 	// watermark is the last one that refused a transaction. What is cached from below it is read again.
 	watermark atomic.Pointer[refstore.Fence]
+	leases    *leaseWriters
 }
 
 // New returns a DB over a store.
@@ -58,6 +59,7 @@ func New(store refstore.Store, shared cache.Cache, catalog cluster.Catalog) *DB 
 		lastCopies:  otter.Must(&otter.Options[refstore.Key, *Record]{MaximumSize: maxLastCopies}),
 		markers:     otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
 		brokenSeals: otter.Must(&otter.Options[cluster.RepoID, brokenSeal]{MaximumSize: maxCachedCopies}),
+		leases:      newLeaseWriters(),
 	}
 	db.watermark.Store(&refstore.Fence{})
 	return db

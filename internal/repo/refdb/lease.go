@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,9 @@ import (
 // maxLeaseGraces is for how many grace periods one reader can keep space from being reclaimed (I7).
 // A short grace period makes no clone quicker, so a reader may always have minLeaseSpan.
 const maxLeaseGraces, minLeaseSpan = 24, 4 * time.Minute
+
+// linesPerCheck bounds one read of the lines that a reader has open (I7).
+const linesPerCheck = 256
 
 // maxLeaseTTL bounds how long packs stay after their reader has gone.
 const maxLeaseTTL = 10 * time.Minute
@@ -117,14 +121,22 @@ const leaseNoteBytes, leaseNotesAtOnce = 128 << 10, 128
 func (l *lease) renew(ctx context.Context, ttl time.Duration) error {
 	var writing panics.Group
 	writing.SetLimit(leaseNotesAtOnce)
-	for key, body := range l.notes(ttl) {
-		writing.Go(func() error { return l.write(ctx, Record{Key: key, Kind: Note, Time: clock.Now(), Body: *body}) })
+	for key, leased := range l.notes() {
+		var body wire.Writer
+		body.Int(int64(ttl))
+		body.Fixed(*leased)
+		writing.Go(func() error {
+			return l.db.leases.share(ctx, l.db.State().Owners[key.Slot()], contentOf(key, *leased), ttl, func() error {
+				return l.write(ctx, Record{Key: key, Kind: Note, Time: clock.Now(), Body: body})
+			})
+		})
 	}
 	return writing.Wait()
 }
 
-// notes returns few for each slot, however many lines the reader has open. Each is named for its first ref.
-func (l *lease) notes(ttl time.Duration) map[refstore.Key]*wire.Writer {
+// notes returns their bodies, past the time to live. There are few for each slot, however many lines the reader has open.
+// Each is named for its first ref.
+func (l *lease) notes() map[refstore.Key]*wire.Writer {
 	notes, open := map[refstore.Key]*wire.Writer{}, map[cluster.Slot]*wire.Writer{}
 	var last Reach
 	var w *wire.Writer
@@ -133,7 +145,6 @@ func (l *lease) notes(ttl time.Duration) map[refstore.Key]*wire.Writer {
 			slot := refKey(l.repo, reach.Line.Ref).Slot()
 			if w = open[slot]; w == nil || len(*w) > leaseNoteBytes {
 				w = new(wire.Writer)
-				w.Int(int64(ttl))
 				key := refstore.Key{Kind: refstore.KindLease, Repo: l.repo, Name: reach.Line.Ref + "\x00" + string(l.id[:]) + string(reach.Line.ID[:])}
 				notes[key], open[slot] = w, w
 			}
@@ -264,28 +275,37 @@ func (l *ReadLeases) mayBeOutgrown(r *Record) bool {
 
 // withdrawLapsed finds those of one reader's packs that only other readers' leases keep.
 func (l *ReadLeases) withdrawLapsed(ctx context.Context, repo cluster.RepoID, packs LeasedPacks, from *packstore.Withdrawn) {
-	var judged Reach
-	var lapsed *Record
+	names := map[Reach][]packstore.Name{}
 	for name, reach := range packs {
-		if reach != judged {
-			judged, lapsed = reach, l.lapsedAlone(ctx, repo, reach)
+		names[reach] = append(names[reach], name)
+	}
+	for reaches := range slices.Chunk(slices.Collect(maps.Keys(names)), linesPerCheck) {
+		lines := make([]line.Name, len(reaches))
+		for i, reach := range reaches {
+			lines[i] = reach.Line
 		}
-		if lapsed != nil && !slices.ContainsFunc(lapsed.Locations(), func(at packstore.Location) bool { return at.Name == name }) {
-			from.Add(name)
+		records, errs := l.db.Lines(ctx, repo, lines)
+		for i, reach := range reaches {
+			if errs[i] != nil || !l.hasLapsedAlone(ctx, records[i], reach) {
+				continue
+			}
+			for _, name := range names[reach] {
+				if !slices.ContainsFunc(records[i].Locations(), func(at packstore.Location) bool { return at.Name == name }) {
+					from.Add(name)
+				}
+			}
 		}
 	}
 }
 
-// lapsedAlone returns a line's record, if a reach goes into its dropped history and another reader stops short of that reach.
-func (l *ReadLeases) lapsedAlone(ctx context.Context, repo cluster.RepoID, reach Reach) *Record {
-	nearest := l.in(ctx, repo, refKey(repo, reach.Line.Ref).Slot()).nearest[reach.Line.ID]
-	if nearest == 0 || nearest >= reach.Position {
-		return nil
+// hasLapsedAlone reports whether a reach goes into its line's dropped history, and another reader stops short of that reach.
+// The first is rare, and the second takes a scan of every reader's leases.
+func (l *ReadLeases) hasLapsedAlone(ctx context.Context, r *Record, reach Reach) bool {
+	if l.mayBeRead(r, reach.Position) {
+		return false
 	}
-	if r, err := l.db.Line(ctx, repo, reach.Line); err == nil && !l.mayBeRead(r, reach.Position) {
-		return r
-	}
-	return nil
+	nearest := l.in(ctx, r.Key.Repo, refKey(r.Key.Repo, reach.Line.Ref).Slot()).nearest[reach.Line.ID]
+	return nearest != 0 && nearest < reach.Position
 }
 
 // mayBeRead relies on retirement, which hides in time all of a shared line that nothing borrows.
