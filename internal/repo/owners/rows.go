@@ -143,12 +143,10 @@ func (n notice) key() refstore.Key { return n.holding.key(refstore.KindNotice, n
 
 func (n notice) exists() bool { return n.version != refstore.Absent }
 
-// put is the step that replaces the notice that was read.
+// put is the step that replaces the notice that was read, or any narrow one with an earlier stamp. So values sort by their stamps.
 func (n notice) put() refstore.Step {
-	w := wire.Writer{rowsFormat}
-	w.Uint(uint64(n.stamp))
-	w.Byte(byte(n.size))
-	return refstore.Step{Key: n.key(), Expect: n.version, Put: w}
+	value := append(binary.BigEndian.AppendUint64([]byte{rowsFormat}, uint64(n.stamp)), byte(n.size))
+	return refstore.Step{Key: n.key(), Expect: n.version, Put: value, Raises: n.ref != allRefs}
 }
 
 func (n notice) remove() refstore.Step {
@@ -159,12 +157,11 @@ func decodeNotice(e refstore.Entry) (n notice, err error) {
 	if n.holding, n.ref, err = parseKey(e.Key); err != nil || e.Version == refstore.Absent {
 		return n, err
 	}
-	in := wire.NewReader(e.Value)
-	if in.Byte() != rowsFormat {
+	if len(e.Value) != 1+8+1 || e.Value[0] != rowsFormat {
 		return n, fmt.Errorf("the notice %q: %w", e.Key.Name, wire.ErrMalformed)
 	}
-	n.version, n.stamp, n.size = e.Version, cluster.Epoch(in.Uint()), size(in.Byte())
-	return n, in.Done()
+	n.version, n.stamp, n.size = e.Version, cluster.Epoch(binary.BigEndian.Uint64(e.Value[1:])), size(e.Value[9])
+	return n, nil
 }
 
 // row is an owner's ref.

@@ -518,3 +518,19 @@ func FuzzRows(f *testing.F) {
 		}
 	})
 }
+
+func TestANoticeIsRenewedInOneSwapAtEachHome(t *testing.T) {
+	w := newWorld(t, 3)
+	w.push(ann, "b")
+	for range 300 { // The stamp outgrows a byte.
+		w.Advance()
+	}
+	if got := w.cost(func() { w.push(ann, "b") }); got.Swaps != 3 {
+		t.Errorf("the push costs %+v", got)
+	}
+	w.must(w.Raise(t.Context(), refstore.Fence{Rows: w.Epoch()}))
+	w.must(w.work())
+	if left := w.keys(refstore.KindNotice); len(left) != 2 {
+		t.Errorf("%d notices outlast the old stamp", len(left))
+	}
+}

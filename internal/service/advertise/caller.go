@@ -50,8 +50,9 @@ func (c Caller) key() owners.Namer {
 	return owners.Namer{Repo: c.Repo.ID, User: cmp.Or(c.Who.Person(), "\n"+credential), Credential: credential}
 }
 
-// A whole fleet's names lie on one shard. So a node drops those of a shared credential that pass a rate.
-const sharedWritesPerSecond, sharedWriteBurst = 20, 200
+// A whole fleet's names lie on one shard. So a node drops those of a shared credential that pass a rate. A name then soon leaves
+// the latest few in any case, and only a push can follow its fetch in time to need it.
+const sharedWritesPerSecond, sharedReadersWritesPerSecond, sharedWriteBurst = 20, 1, 200
 
 // callerState is what a node keeps about a caller that it has something to tell, or whose credential is shared.
 type callerState struct {
@@ -64,9 +65,11 @@ type callerState struct {
 
 func (v *Lister) stateOfCaller(c Caller) *callerState {
 	state, _ := v.callers.ComputeIfAbsent(c.key(), func() (*callerState, bool) {
-		return &callerState{
-			sharedWrites: rate.NewLimiter(sharedWritesPerSecond, sharedWriteBurst),
-		}, false
+		perSecond := rate.Limit(sharedWritesPerSecond)
+		if !c.Who.Allows(c.Repo.ID, auth.Write) {
+			perSecond = sharedReadersWritesPerSecond
+		}
+		return &callerState{sharedWrites: rate.NewLimiter(perSecond, sharedWriteBurst)}, false
 	})
 	return state
 }

@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -181,5 +184,26 @@ func TestAFetchGivesUpItsPermitWhileItWaitsOnlyForItsName(t *testing.T) {
 		if !slices.Equal(idle, []time.Duration{trip}) {
 			t.Errorf("they were idle after %v", idle)
 		}
+	})
+}
+
+func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
+		slow.isDown = func(cluster.ShardID) bool { return time.Now().UnixMilli()%400 < 300 }
+		w.name(slow, alice, "refs/heads/others/1")
+		w.wantPush(slow, alice, "main", "others/1")
+	})
+}
+
+func TestAPushReadsTrunkWhileItReadsItsOwnRefs(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.distantGateway(trip, 0), w.user("alice")
+		v.readOwn = func(ctx context.Context, db *refdb.DB, req owners.Request) (owners.Listing, error) {
+			time.Sleep(trip)
+			return w.readOwn(ctx, db, req)
+		}
+		w.wantPush(v, alice, "main")
+		w.wantTrips(1, "an advertisement", func() { w.wantPush(v, alice, "main") })
 	})
 }

@@ -142,7 +142,7 @@ func (m *Memory) Swap(_ context.Context, txn Txn) (Version, error) {
 	current, stale := make([]Entry, len(txn.Steps)), false
 	for i, step := range txn.Steps {
 		current[i] = m.get(step.Key)
-		stale = stale || current[i].Version != step.Expect
+		stale = stale || !step.Meets(current[i])
 	}
 	if stale {
 		return Absent, &ConflictError{Current: current}

@@ -198,6 +198,8 @@ type Step struct {
 	// Put, if not nil, is the new value.
 	Put    []byte
 	Delete bool
+	// Raises lets the step pass at any version, if the key's value sorts before Put.
+	Raises bool
 }
 
 // Fence holds an epoch for each kind of thing that can go stale under a writer (I5). It works as a fencing token. A

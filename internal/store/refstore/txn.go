@@ -1,6 +1,7 @@
 package refstore
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -38,6 +39,11 @@ func (t Txn) Check() error {
 		return fmt.Errorf("a transaction has %d bytes, and may have %d", size, MaxTxnBytes)
 	}
 	return nil
+}
+
+// Meets reports whether the step may be taken from its key's entry.
+func (s Step) Meets(e Entry) bool {
+	return e.Version == s.Expect || s.Raises && bytes.Compare(e.Value, s.Put) < 0
 }
 
 // Slot is the slot of the transaction's keys.

@@ -41,6 +41,7 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"TheCensusFollowsEveryChange", func(f Fixture) { censusFollows(f, shards) }},
 		{"RootsFollowEveryChange", rootsFollow},
 		{"AWatchResumesFromAnyCursor", watchResumes},
+		{"AStepThatRaisesNeedsNoVersion", raisesNeedNoVersion},
 		{"ASetIsKeptInOrderAndBounded", setsAreKept},
 		{"ConcurrentMergesLoseNoMember", mergesLoseNothing},
 		{"WatermarksFenceOldEpochs", watermarksFence},

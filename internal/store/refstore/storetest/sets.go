@@ -103,3 +103,14 @@ func mergesLoseNothing(f Fixture) {
 		}
 	}
 }
+
+func raisesNeedNoVersion(f Fixture) {
+	key := f.Key("x")
+	for _, c := range []struct{ put, want string }{{"2", "2"}, {"3", "3"}, {"1", "3"}} {
+		_, err := f.Store.Swap(f.Context(), refstore.Txn{Steps: []refstore.Step{{Key: key, Put: []byte(c.put), Raises: true}}})
+		_, isConflict := errors.AsType[*refstore.ConflictError](err)
+		if got := f.Store.Read(f.Context(), refstore.Query{Key: key})[0]; string(got.Value) != c.want || isConflict != (c.put != c.want) {
+			f.Errorf("to raise it to %s leaves %q: %v", c.put, got.Value, err)
+		}
+	}
+}

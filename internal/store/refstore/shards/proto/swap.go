@@ -19,6 +19,7 @@ func (r *SwapRequest) Fields(c *message.Codec) {
 		message.Int(c, 2, &step.Expect)
 		message.Bool(c, 3, &step.Delete)
 		message.OptionalBytes(c, 4, &step.Put)
+		message.Bool(c, 5, &step.Raises)
 	})
 	message.Text(c, 3, &r.Sideload.Name)
 	message.List(c, 4, &r.Sideload.Nodes, func(id *cluster.NodeID, c *message.Codec) { message.Int(c, 1, id) })

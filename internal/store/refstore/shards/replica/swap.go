@@ -114,7 +114,7 @@ func (v snapshot) plan(req refstore.Txn) (*proposal, proto.SwapReply, error) {
 		if err != nil {
 			return nil, proto.SwapReply{}, err
 		}
-		current[i], conflicts = e, conflicts || e.Version != step.Expect
+		current[i], conflicts = e, conflicts || !step.Meets(e)
 		txn.Compare = append(txn.Compare, unchanged(proto.EncodeKey(step.Key), rev))
 	}
 	switch {
