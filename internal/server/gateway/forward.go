@@ -136,7 +136,12 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	}
 	req.Long = func(context.Context) error { return forward.ErrDeclined }
 	var answer shortAnswer
-	served, err := g.Fetcher.ServeV2(ctx, &answer, req)
+	var served fetch.Served
+	if bundled := new(bytes.Buffer); g.Fetcher.ServeBundle(ctx, bundled, req) { // It has one if anyone has just fetched the branch by name.
+		answer = bundled.Bytes()
+	} else {
+		served, err = g.Fetcher.ServeV2(ctx, &answer, req)
+	}
 	if needsListing || !served.Trunk.IsZero() || g.mayHaveMissedRevocation(asked.revision) {
 		return nil, forward.ErrDeclined
 	}

@@ -35,6 +35,8 @@ type pair struct {
 	url string
 	// touched counts the gateway's own reads of topic's packs, and of its record but for the listing's.
 	touched atomic.Int64
+	// readByLeader counts the leader's reads of any record.
+	readByLeader atomic.Int64
 	// replica is what the leader's own copy of the shard says of topic, and watermark is its watermark of policy.
 	replica   atomic.Pointer[refstore.Entry]
 	watermark atomic.Int64
@@ -121,7 +123,7 @@ func newPair(t *testing.T) *pair {
 		}
 		return gateway.New(config).Handler(http.NotFoundHandler())
 	}
-	node(c.Gateway(watchedRefs{c.Refs, func(refstore.Key) {}, &p.replica}, c.Packs), 1, server, p.watermark.Load)
+	node(c.Gateway(watchedRefs{c.Refs, func(refstore.Key) { p.readByLeader.Add(1) }, &p.replica}, c.Packs), 1, server, p.watermark.Load)
 	forwarding := c.Gateway(watchedRefs{c.Refs, func(key refstore.Key) {
 		if key.Name == topic {
 			p.touched.Add(1)
@@ -192,6 +194,19 @@ func TestAnOwnerServesTheFetchOfABranch(t *testing.T) {
 	p.stopOwner()
 	p.push()
 	p.fetch(clone)
+}
+
+func TestAnOwnerAnswersAFetchByIDFromItsBundle(t *testing.T) {
+	p := newPair(t)
+	clone := p.clone()
+	p.scatter.Store(true)
+	for range 30 { // On a busy machine the bundle may expire.
+		before := p.readByLeader.Load()
+		if p.push(); p.fetch(clone) && p.readByLeader.Load() == before {
+			return
+		}
+	}
+	t.Error("the leader always read the record again")
 }
 
 func TestAnOwnerDoesNotListFromItsOwnReplica(t *testing.T) {

@@ -1,14 +1,17 @@
 package cache_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 func key(i int) cache.Key { return cache.Key{Kind: cache.KindChecksum, Repo: 1, Name: fmt.Sprint(i)} }
@@ -59,6 +62,30 @@ func TestAGroupPushesOutOnlyItsOwnMembers(t *testing.T) {
 	}
 	if set := m.Get(t.Context(), served)[0]; len(set) != 9 || set[0].Member != "bob 99" || set[8].Member != "ann 1" {
 		t.Errorf("the set is %q", text(set))
+	}
+}
+
+func TestPostsToOneKeyShareTheirCalls(t *testing.T) {
+	const posts = 1500
+	var calls, arrived atomic.Int64
+	release := make(chan struct{})
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3, Also: func(_ *nodestest.Cluster, n *nodestest.Node) func() {
+		n.Server.Handle("cache", func(_ context.Context, body []byte) ([]byte, error) {
+			calls.Add(1)
+			<-release // So the count does not depend on how long the posts take.
+			arrived.Add(int64(strings.Count(string(body), "member")))
+			return nil, nil
+		})
+		return func() {}
+	}})
+	writer := cache.NewClient(c.Calls, c)
+	for range posts {
+		writer.Post(cache.Entry{Key: key(0), Member: "member"})
+	}
+	close(release)
+	rpctest.Eventually(t, "the posts arrive", func() bool { return arrived.Load() == posts })
+	if calls.Load() > batch.PipelineDepth+2 {
+		t.Errorf("%d posts make %d calls", posts, calls.Load())
 	}
 }
 
