@@ -11,6 +11,9 @@ package cluster
 //  3. Each shard's maintenance owner repairs the earlier packs. It strikes a slot off Pending when one census
 //     of the shard finds no such lease there, and every such pack on enough nodes in enough zones.
 //
+// A move of members or slots takes the same steps, to drop the former keepers (keepers.go). Health does not wait for that, since
+// they still count.
+//
 // The zero RedundancyCheck is finished, as befits a cluster that has no packs.
 type RedundancyCheck struct {
 	// Since tells one check from another. It is the revision from which this one began.
@@ -18,6 +21,15 @@ type RedundancyCheck struct {
 	// Fence is zero until step 2 is over.
 	Fence   Epoch
 	Pending SlotSet
+	// Former has, for each node, the slots that it keeps though it is no member of their shard.
+	Former map[NodeID]SlotSet `json:",omitempty"`
+}
+
+// Awaited returns the slots that have yet to pass the last step, for either reason.
+func (c *RedundancyCheck) Awaited() SlotSet {
+	slots := c.Moving()
+	slots.AddAll(&c.Pending)
+	return slots
 }
 
 // Done reports whether the proof is complete.
@@ -28,21 +40,21 @@ func (s *State) BeginRedundancyCheck() {
 	if len(s.Shards) == 0 {
 		return
 	}
-	s.Redundancy = RedundancyCheck{Since: s.Revision, Pending: AllSlots()}
+	s.Redundancy.Since, s.Redundancy.Fence, s.Redundancy.Pending = s.Revision, 0, AllSlots()
 }
 
 // Attestation is a maintenance owner's word that some slots have passed the last step of one check.
 type Attestation struct {
 	Since int64
-	Slots SlotSet
+	// Slots have enough copies, and Moved have all theirs on their members.
+	Slots, Moved SlotSet
 }
 
 // StrikeOff takes an Attestation, unless that is for another check.
 func (c *RedundancyCheck) StrikeOff(word Attestation) {
 	if word.Since == c.Since {
-		for slot := range word.Slots.All {
-			c.Pending.Remove(slot)
-		}
+		c.Pending = c.Pending.Without(word.Slots)
+		c.dropFormer(word.Moved)
 	}
 }
 

@@ -50,7 +50,8 @@ func censusInLots(
 	lots := slices.Collect(slices.Chunk(slices.Collect(q.Slots.All), slotsPerLot))
 	var mu sync.Mutex
 	inParallel(ctx, len(lots), lots, func(slots []cluster.Slot) {
-		lot := refstore.CensusQuery{Node: q.Node}
+		lot := q
+		lot.Slots = cluster.SlotSet{}
 		for _, slot := range slots {
 			lot.Slots.Add(slot)
 		}
@@ -69,7 +70,7 @@ func censusInLots(
 func (w *Worker) lookUp(ctx context.Context, c *copyCheck, page []refstore.Holding) {
 	inv, names := c.inventory, map[cluster.NodeID][]packstore.Name{}
 	for _, h := range page {
-		for _, id := range h.Nodes {
+		for _, id := range h.Resolve(c.state).Nodes {
 			names[id] = append(names[id], h.Name)
 		}
 	}

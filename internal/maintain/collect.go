@@ -49,7 +49,7 @@ func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, er
 		if expiring := clock.Since(pin.Time) >= state.Grace; !forfeitable || stuck || expiring {
 			return nil
 		}
-		freed := freedOn(request.Tight, pin, request.Borrowed.livePacks(pin))
+		freed := freedOn(state, request.Tight, pin, request.Borrowed.livePacks(pin))
 		shared := pin.Line != nil && pin.Line.Shared()
 		switch {
 		case len(freed) == 0 && len(pin.Locations()) > 0: // There is room for it. One with no packs may keep a shared line.
@@ -77,10 +77,10 @@ func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, er
 
 // freedOn returns how much the removal of a pin is sure to free on each of some nodes that has a part of it. Its first
 // few packs may be live.
-func freedOn(nodes []cluster.NodeID, pin *refdb.Record, live int) map[cluster.NodeID]int64 {
+func freedOn(state *cluster.State, nodes []cluster.NodeID, pin *refdb.Record, live int) map[cluster.NodeID]int64 {
 	freed := map[cluster.NodeID]int64{}
 	for i, at := range pin.Locations() {
-		for part := range at.Parts {
+		for part := range at.Resolve(state).Parts {
 			if lineMayShare := pin.Kind == refdb.ReplacedPacks && at.Extents != nil; lineMayShare || i < live {
 				part.Size = 0
 			}

@@ -58,7 +58,7 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 		}
 		return false
 	}
-	if time.Now().Before(next.at) {
+	if isKeeper := d.catalog.State().KeptBy(node.ID) != (cluster.SlotSet{}); isKeeper || time.Now().Before(next.at) {
 		return false
 	}
 	err := d.refs.Raise(ctx, refstore.Fence{Packs: next.epoch})

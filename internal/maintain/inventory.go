@@ -132,3 +132,8 @@ func (inv *inventory) stock(name packstore.Name, size int64) *stock {
 	}
 	return s
 }
+
+func (inv *inventory) hasSound(name packstore.Name) bool {
+	s := inv.packs[name]
+	return s != nil && len(s.sound) > 0
+}

@@ -26,7 +26,7 @@ func (w *Worker) borrowed(ctx context.Context) (lenders, error) {
 
 // namedBytes sums the packs that records list on each node. Its other packs are on their way in or out, or are orphans.
 func (w *Worker) namedBytes(ctx context.Context, state *cluster.State) (map[cluster.NodeID]int64, error) {
-	named := newNamedPacks()
+	named := newNamedPacks(state)
 	_, err := scanAllShards(ctx, w.Refs, state, func(r *refdb.Record) error {
 		named.add(r)
 		return nil
@@ -35,17 +35,18 @@ func (w *Worker) namedBytes(ctx context.Context, state *cluster.State) (map[clus
 }
 
 type namedPacks struct {
+	state   *cluster.State
 	bytes   map[cluster.NodeID]int64
 	counted map[packstore.Name]bool
 }
 
-func newNamedPacks() namedPacks {
-	return namedPacks{map[cluster.NodeID]int64{}, map[packstore.Name]bool{}}
+func newNamedPacks(state *cluster.State) namedPacks {
+	return namedPacks{state, map[cluster.NodeID]int64{}, map[packstore.Name]bool{}}
 }
 
 func (n namedPacks) add(r *refdb.Record) {
 	for _, at := range r.Locations() {
-		for part := range at.Parts {
+		for part := range at.Resolve(n.state).Parts {
 			if n.counted[part.Name] {
 				continue
 			}

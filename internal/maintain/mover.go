@@ -36,27 +36,29 @@ func newMover(s *shardOwner) *mover {
 // movables is what a scan has for the mover. It leaves out any part that needs repair.
 type movables struct {
 	parts findings[linePack]
-	// leftOver has copies that are not needed, as a move leaves if it is cut short, or a node that was given up for dead.
+	// leftOver has copies that are not needed, as a move leaves if it is cut short, a former keeper, or a node that was given up for dead.
 	leftOver findings[move]
 }
 
 func (found *movables) add(scan *shardScan, r *refdb.Record) {
 	l, replicas := r.Line, scan.state.Replicas
 	for _, k := range l.Parts() {
-		if !nodes.Movable(k.Location) || !lasting(r) {
+		if moves := nodes.Movable(k.Location) || k.OnShard(); !moves || !lasting(r) {
 			continue
 		}
-		stock := scan.inventory.packs[k.Name]
-		if len(k.Nodes) < replicas || !stock.soundOn(k.Nodes) {
+		stock, needed := scan.inventory.packs[k.Name], k.Resolve(scan.state).Nodes
+		if len(needed) < replicas || !stock.soundOn(needed) {
 			continue
 		}
-		needed := scan.neededAmong(k.Nodes)
+		if !k.OnShard() {
+			needed = scan.neededAmong(needed)
+		}
 		for _, id := range slices.Concat(stock.sound, stock.damaged) {
 			if !slices.Contains(needed, id) {
 				found.leftOver.add(move{part: &linePack{line: l.Name, pack: k}, from: id})
 			}
 		}
-		if len(k.Nodes) == replicas {
+		if len(k.Nodes) == replicas && !k.OnShard() {
 			found.parts.add(linePack{line: l.Name, pack: k})
 		}
 	}

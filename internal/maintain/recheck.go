@@ -27,9 +27,8 @@ func (scan *shardScan) concernsBucket(r *refdb.Record) bool {
 		return known && !scan.inventory.heard[id]
 	}
 	return slices.ContainsFunc(r.Needed(), func(k line.Pack) bool {
-		stock := scan.inventory.packs[k.Name]
-		unseen := stock == nil || len(stock.sound) == 0
-		return unseen && k.Name.Epoch < scan.inventory.epoch && !slices.ContainsFunc(k.Nodes, mayHaveIt)
+		unseen := !scan.inventory.hasSound(k.Name)
+		return unseen && k.Name.Epoch < scan.inventory.epoch && !slices.ContainsFunc(k.Resolve(scan.state).Nodes, mayHaveIt)
 	})
 }
 

@@ -35,19 +35,23 @@ func (c *copyCheck) isShort(sound []cluster.NodeID) bool {
 	return len(sound) < c.copies || c.state.Zones(sound) < c.minZones
 }
 
-// attest strikes off the slots that a census found in order, given their watermarks, and reports whether it struck off any.
-func (r *repairer) attest(ctx context.Context, check cluster.RedundancyCheck, inOrder map[cluster.Slot]refstore.Fence) bool {
-	word := cluster.Attestation{Since: check.Since}
-	for slot, watermark := range inOrder {
-		fenced := check.Fence != 0 && watermark.Packs >= check.Fence
-		if fenced && check.Pending.Has(slot) {
-			word.Slots.Add(slot)
+// attest gives the lot's word on the slots that its census covered, given their watermarks, and reports whether it struck off any.
+func (lot *repairLot) attest(ctx context.Context, covered map[cluster.Slot]refstore.Fence) bool {
+	check := &lot.state.Redundancy
+	var fenced cluster.SlotSet
+	for slot, watermark := range covered {
+		if check.Fence != 0 && watermark.Packs >= check.Fence {
+			fenced.Add(slot)
 		}
 	}
-	if word.Slots.Len() == 0 {
+	word := cluster.Attestation{
+		Since: check.Since,
+		Slots: fenced.And(check.Pending.Without(lot.doubtful)), Moved: fenced.And(lot.moving.Without(lot.unmoved)),
+	}
+	if word.Slots.Len()+word.Moved.Len() == 0 {
 		return false
 	}
-	err := r.Attest(ctx, word)
+	err := lot.Attest(ctx, word)
 	note(ctx, "redundancy", err)
 	return err == nil
 }

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ func (f *farm) edit(_ context.Context, edit func(*cluster.State) error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	state := &cluster.State{Revision: f.redundancy.Since + 1, Redundancy: f.redundancy, Shards: map[cluster.ShardID]cluster.Shard{1: {}}}
+	state.Redundancy.Former = maps.Clone(state.Redundancy.Former)
 	err := edit(state)
 	f.redundancy = state.Redundancy
 	return err

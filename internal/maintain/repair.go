@@ -30,6 +30,8 @@ type repair struct {
 	// Sound nodes have a copy and are staying. Lacking nodes should have one and do not. Departing ones
 	// are dead or leaving.
 	sound, lacking, departing []cluster.NodeID
+	// stranded means that the pack names its shard, whose members cannot keep it.
+	stranded bool
 	// awaited means that the redundancy check is waiting for this repair.
 	awaited bool
 
@@ -54,10 +56,12 @@ type copyCheck struct {
 	stayingNodes int
 	// Each pack must have so many copies, in so many zones.
 	copies, minZones int
+	// stranded has the answers of strands.
+	stranded map[cluster.ShardID]bool
 }
 
 func newCopyCheck(inv *inventory, state *cluster.State) *copyCheck {
-	c := &copyCheck{inventory: inv, state: state, copies: state.Copies(), minZones: state.MinZones()}
+	c := &copyCheck{inventory: inv, state: state, copies: state.Copies(), minZones: state.MinZones(), stranded: map[cluster.ShardID]bool{}}
 	c.countStayingNodes()
 	return c
 }
@@ -76,7 +80,9 @@ func (c *copyCheck) diagnose(at packstore.Location) (fix repair, short, feasible
 	if !c.askedAbout(at) {
 		return fix, false, false
 	}
-	fix.pack.Location = at
+	if fix.pack.Location = at; followsShard(at) {
+		return c.diagnoseOnShard(fix)
+	}
 	stock := c.inventory.packs[at.Name]
 	for _, id := range at.Nodes {
 		switch n := c.state.Nodes[id]; {
@@ -132,7 +138,11 @@ func (r *repairer) repairAll(ctx context.Context, fixes []repair) int {
 func (w *Worker) repairLine(ctx context.Context, fixes []*repair, width int) {
 	inParallel(ctx, width, fixes, func(fix *repair) {
 		w.copyToLacking(ctx, fix)
-		w.copyToSpares(ctx, fix)
+		if !followsShard(fix.pack.Location) {
+			w.copyToSpares(ctx, fix, fix.staying())
+		} else if fix.stranded || len(fix.departing) > 0 {
+			w.takeOffShard(ctx, fix)
+		}
 	})
 	w.relist(ctx, fixes, width)
 }
@@ -150,7 +160,7 @@ func (w *Worker) relist(ctx context.Context, fixes []*repair, width int) {
 	// zones, are known to have one. A departing node may well be the only one outside a zone that holds
 	// many, since fallback replicas are whichever nodes were healthy.
 	w.relocate(ctx, fixes, func(fix *repair) []cluster.NodeID {
-		if !w.enough(fix.sound) {
+		if !w.enough(fix.sound) || followsShard(fix.pack.Location) {
 			return fix.pack.Nodes
 		}
 		return fix.staying()
@@ -178,8 +188,8 @@ func (w *Worker) copyToLacking(ctx context.Context, fix *repair) {
 }
 
 // copyToSpares copies a pack to further nodes, until enough of those that are staying could be listed.
-func (w *Worker) copyToSpares(ctx context.Context, fix *repair) {
-	state, staying := w.Catalog.State(), fix.staying()
+func (w *Worker) copyToSpares(ctx context.Context, fix *repair, staying []cluster.NodeID) {
+	state := w.Catalog.State()
 	if w.enough(staying) {
 		return
 	}

@@ -32,8 +32,12 @@ type farm struct {
 	redundancy cluster.RedundancyCheck
 }
 
-func newFarm(t *testing.T, zones string) *farm {
+func newFarm(t *testing.T, zones string, prepare ...func(*cluster.State)) *farm {
 	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
+	f.Refs.Keep = func(refstore.Sideload) error { return refstore.ErrNoSideload }
+	for _, edit := range prepare {
+		f.nodes.Update(edit)
+	}
 	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
 	f.RunIndexer()
 	f.owner = newShardOwner(New(Config{Catalog: f, Edit: f.edit, Attest: f.attest, Refs: f.Refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
@@ -48,6 +52,9 @@ func (f *farm) State() *cluster.State {
 	state := f.world.State()
 	members := f.nodes.State()
 	state.Replicas, state.Nodes, state.LastNode = 3, members.Nodes, members.LastNode
+	if members.Shards != nil {
+		state.Shards = members.Shards
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	state.Redundancy = f.redundancy

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -55,9 +54,7 @@ func newRepairer(w *Worker, shard cluster.ShardID) *repairer {
 func (r *repairer) request(slots cluster.SlotSet) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i := range slots {
-		r.requested[i] |= slots[i]
-	}
+	r.requested.AddAll(&slots)
 }
 
 // run makes passes until ctx ends. While they get nowhere, as when a pack is lost, each pause is twice the last,
@@ -99,10 +96,10 @@ func (r *repairer) due(state *cluster.State) []cluster.Slot {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	check := state.Redundancy
-	awaited := check.Fence != 0 || check.Since != r.check
-	slots := slices.DeleteFunc(r.slots(state), func(slot cluster.Slot) bool {
-		return !r.requested.Has(slot) && !(awaited && check.Pending.Has(slot))
-	})
+	if check.Fence != 0 || check.Since != r.check {
+		r.requested.AddAll(new(check.Awaited()))
+	}
+	slots := slices.DeleteFunc(r.slots(state), func(slot cluster.Slot) bool { return !r.requested.Has(slot) })
 	r.check, r.requested = check.Since, cluster.SlotSet{}
 	return slots
 }
@@ -137,6 +134,7 @@ func (r *repairer) passOver(ctx context.Context, slots []cluster.Slot) (outcome 
 	}
 	inv := &inventory{heard: map[cluster.NodeID]bool{}, epoch: r.Refs.Epoch()}
 	lot := &repairLot{repairer: r, copyCheck: newCopyCheck(inv, r.Catalog.State())}
+	lot.moving = lot.state.Redundancy.Moving()
 	covered, err := r.Refs.Census(ctx, r.shard, q, func(page []refstore.Holding) error {
 		lot.examine(ctx, page)
 		outcome.scanned += len(page)
@@ -148,8 +146,7 @@ func (r *repairer) passOver(ctx context.Context, slots []cluster.Slot) (outcome 
 	if err != nil {
 		return outcome, err
 	}
-	maps.DeleteFunc(covered, func(slot cluster.Slot, _ refstore.Fence) bool { return lot.doubtful.Has(slot) })
-	outcome.advanced = r.attest(ctx, lot.state.Redundancy, covered) || outcome.advanced
+	outcome.advanced = lot.attest(ctx, covered) || outcome.advanced
 	return outcome, nil
 }
 
@@ -161,6 +158,8 @@ type repairLot struct {
 	repaired int
 	// doubtful has the slots that the redundancy check must still wait for.
 	doubtful cluster.SlotSet
+	// moving has the slots with former keepers, and unmoved those that still need them.
+	moving, unmoved cluster.SlotSet
 }
 
 var obstacles = map[refstore.Need]error{
@@ -174,16 +173,30 @@ func (lot *repairLot) doubt(ctx context.Context, name packstore.Name, why error)
 	lot.reports.Do(func() { slog.InfoContext(ctx, "the redundancy check waits for a pack", "pack", name, "reason", why) })
 }
 
+// awaitMove keeps the former keepers of a pack's slot, unless the pack was written to its present members.
+func (lot *repairLot) awaitMove(name packstore.Name) {
+	if name.Epoch < lot.state.Redundancy.Fence {
+		lot.unmoved.Add(name.Slot)
+	}
+}
+
 func (lot *repairLot) examine(ctx context.Context, page []refstore.Holding) {
 	lot.lookUp(ctx, lot.copyCheck, page)
 	for _, h := range page {
 		fix, _, feasible := lot.diagnose(h.Location)
 		fix.awaited = h.Need != refstore.Forsaken && lot.weigh(lot.copyCheck, h.Name, fix.sound)
-		if feasible && h.Need == refstore.Needed {
+		// A slow writer may have borrowed a forsaken pack just as it was hidden. So one that can follow its shard does.
+		isWanted := h.Need == refstore.Needed || h.OnShard() && lot.inventory.hasSound(h.Name)
+		if feasible && isWanted {
 			fix.line = lineKey{h.Name.Repo, refdb.LineOf(h)}
 			lot.fixes = append(lot.fixes, fix)
-		} else if fix.awaited {
+			continue
+		}
+		if fix.awaited {
 			lot.doubt(ctx, h.Name, obstacles[h.Need])
+		}
+		if fix.pack.Location = h.Location; h.Need == refstore.Unsettled || isWanted && !lot.hasMoved(&fix) {
+			lot.awaitMove(h.Name)
 		}
 	}
 	if len(lot.fixes) >= maxFindings {
@@ -202,6 +215,9 @@ func (lot *repairLot) repair(ctx context.Context) {
 	for _, fix := range lot.fixes {
 		if fix.failure != nil {
 			failed.Add(fix.pack.Name.Slot)
+		}
+		if !lot.hasMoved(&fix) {
+			lot.awaitMove(fix.pack.Name)
 		}
 		stillShort := fix.failure != nil || lot.isShort(fix.sound)
 		if fix.awaited && stillShort {

@@ -118,14 +118,12 @@ type rebuildPass struct {
 }
 
 func (p *rebuildPass) run(ctx context.Context) error {
-	q := refstore.CensusQuery{Node: p.Self, Slots: cluster.AllSlots()}
-	for slot := range p.done.All {
-		q.Slots.Remove(slot)
-	}
-	covered, err := censusInLots(ctx, p.Refs, p.Catalog.State(), q, func(page []refstore.Holding) error { return p.compare(ctx, page) })
+	state := p.Catalog.State()
+	q := refstore.CensusQuery{Node: p.Self, Slots: new(cluster.AllSlots()).Without(p.done), Kept: state.KeptBy(p.Self)}
+	covered, err := censusInLots(ctx, p.Refs, state, q, func(page []refstore.Holding) error { return p.compare(ctx, page) })
 	p.fetch(ctx)
 	for slot := range covered.All {
-		isProof := p.fenced && ctx.Err() == nil
+		isProof := p.fenced && state.Epoch >= p.epoch && ctx.Err() == nil // An older catalog may not have it as a keeper.
 		if isProof && !p.doubtful.Has(slot) {
 			p.done.Add(slot)
 		}

@@ -148,7 +148,7 @@ func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request co
 func (m *roomMaker) chooseInOutage(ctx context.Context, state *cluster.State, request collectRequest) forfeits {
 	request.Borrowed = lenders{}
 	ripe, lots := clock.Now().Add(-state.ReadGrace()), m.collectAll(ctx, state, request)
-	named, withItsOwn, heaviest := newNamedPacks(), newNamedPacks(), heaviestOf(lots)
+	named, withItsOwn, heaviest := newNamedPacks(state), newNamedPacks(state), heaviestOf(lots)
 	for _, shard := range shardsOf(state) {
 		_, err := scanShards(ctx, m.Refs, []cluster.ShardID{shard}, func(r *refdb.Record) error {
 			if undecided := r.Kind == refdb.FormerLine && r.Line.Shared(); !undecided {

@@ -57,7 +57,7 @@ func (c *copyCheck) mayAnswer(id cluster.NodeID) bool {
 
 // askedAbout reports whether the inventory can speak of all a pack's nodes. If not, the pack waits for the next.
 func (c *copyCheck) askedAbout(at packstore.Location) bool {
-	return !slices.ContainsFunc(at.Nodes, func(id cluster.NodeID) bool {
+	return !slices.ContainsFunc(at.Resolve(c.state).Nodes, func(id cluster.NodeID) bool {
 		_, asked := c.inventory.heard[id]
 		return !asked && c.mayAnswer(id)
 	})

@@ -132,7 +132,7 @@ func (scan *shardScan) checkCopies(r *refdb.Record) {
 		if k.InBucket() {
 			continue
 		}
-		for _, id := range k.Nodes {
+		for _, id := range k.Resolve(scan.state).Nodes {
 			scan.holders[id] = true
 		}
 		_, short, feasible := scan.diagnose(k.Location)
@@ -165,7 +165,7 @@ func (scan *shardScan) checkLost(r *refdb.Record) {
 		}
 		found, missing := true, false
 		for part := range k.Parts {
-			if stock := scan.inventory.packs[part.Name]; stock == nil || len(stock.sound) == 0 {
+			if !scan.inventory.hasSound(part.Name) {
 				found, missing = false, missing || scan.shouldHaveSeen(part)
 			}
 		}
@@ -195,7 +195,7 @@ func markable(r *refdb.Record) bool { return r.Kind != refdb.Archive }
 
 // shouldHaveSeen reports whether a part is older than the inventory, and all its nodes that may answer did.
 func (scan *shardScan) shouldHaveSeen(part packstore.Location) bool {
-	return part.Name.Epoch < scan.inventory.epoch && !slices.ContainsFunc(part.Nodes, func(id cluster.NodeID) bool {
+	return part.Name.Epoch < scan.inventory.epoch && !slices.ContainsFunc(part.Resolve(scan.state).Nodes, func(id cluster.NodeID) bool {
 		return scan.mayAnswer(id) && !scan.inventory.heard[id]
 	})
 }

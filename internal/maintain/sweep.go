@@ -53,7 +53,7 @@ func (w *Worker) sweep(ctx context.Context) (_ time.Duration, failure error) {
 			byShard[shard] = w.takeInventory(ctx, nil, nil, false)
 		}
 		byShard[shard].slots[x.Name.Slot] = true
-		byShard[shard].packs[x.Name] = &stock{size: x.Size, sound: x.Nodes, inBucket: x.InBucket()}
+		byShard[shard].packs[x.Name] = &stock{size: x.Size, sound: x.Resolve(state).Nodes, inBucket: x.InBucket()}
 	}
 	for shard, inv := range byShard {
 		scan, err := w.scanAgainst(ctx, shard, inv, func(*shardScan, *refdb.Record) {})

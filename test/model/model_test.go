@@ -67,6 +67,10 @@ func TestAPushAppliesOnceAndWithItsPack(t *testing.T) {
 	})
 }
 
+func TestAPackFollowsItsShard(t *testing.T) {
+	check(t, map[string][]string{"keepers.pml": {"LISTING_FORMER", "RAISING", "CURRENT_WRITER", "LEASE_CHECK", "COPYING", "SAME_CHECK"}})
+}
+
 func TestRowsAreNeverStale(t *testing.T) {
 	check(t, map[string][]string{
 		"rows.pml": {

@@ -10,6 +10,8 @@ import (
 type Balancing struct {
 	Members int `json:"members"`
 	Slots   int `json:"slots"`
+	// SlotsToCopy have moved, or their members have, and their small packs are following.
+	SlotsToCopy int `json:"slots_to_copy"`
 	// PackBytes would even out the disks.
 	PackBytes int64 `json:"pack_bytes"`
 }
@@ -17,6 +19,7 @@ type Balancing struct {
 func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
 	l := newLayout(state)
 	b := Balancing{Members: len(l.nextMoves(groupsOf(state), func(move) bool { return true })), Slots: slotsToMove(state)}
+	b.SlotsToCopy = new(state.Redundancy.Moving()).Len()
 	for _, pong := range pongs {
 		if pong != nil {
 			b.PackBytes += pong.Store.BytesToMove
@@ -30,6 +33,7 @@ func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
 	}
 	add(b.Members, "%d of the groups' members")
 	add(b.Slots, "%d of the slots")
+	add(b.SlotsToCopy, "the small packs of %d slots")
 	add(int((b.PackBytes+1<<20-1)>>20), "%d MiB of packs")
 	s.Balancing, s.Balanced = b, len(left) == 0 && !l.wantsShard()
 	if len(left) > 0 && s.Health == Healthy {

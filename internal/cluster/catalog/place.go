@@ -230,6 +230,12 @@ func (l *layout) nextMove(g etcdgroup.Group) (chosen move, ok bool) {
 	return chosen, urgency > 0
 }
 
+// WillMove reports whether the controller has a better place for a member of a shard.
+func WillMove(s *cluster.State, id cluster.ShardID) bool {
+	_, wanted := newLayout(s).nextMove(id)
+	return wanted
+}
+
 // misplacedGroups returns those that a move would help. It weighs every node for every member.
 func misplacedGroups(s *cluster.State) []etcdgroup.Group {
 	l := newLayout(s)

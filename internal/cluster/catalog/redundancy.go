@@ -15,7 +15,7 @@ func (c *controller) fenceChecks(ctx context.Context) {
 	var next cluster.RedundancyCheck // with the Fence that it is to have, which outlasts a failure to raise the watermarks
 	for ctx.Err() == nil {
 		changed := c.Changed()
-		if check := c.State().Redundancy; !check.Done() && check.Fence == 0 {
+		if check := c.State().Redundancy; check.Fence == 0 && check.Awaited() != (cluster.SlotSet{}) {
 			if next.Since != check.Since {
 				next = check
 			}

@@ -158,6 +158,7 @@ func editRows(base *cluster.State, edit func(*cluster.State) error) ([]row, erro
 	if err := edit(draft); err != nil {
 		return nil, err
 	}
+	draft.KeepFormerMembers(base)
 	if draft.UnsettlesPacksOf(base) {
 		draft.BeginRedundancyCheck()
 	}

@@ -64,12 +64,12 @@ var errPackLost = errors.New("is lost")
 
 // findCopies checks each copy of a pack, and has its record say whether it is lost. It leaves a small one at hand for its verification.
 func (k *check) findCopies(ctx context.Context, name line.Name, pack line.Pack) (copies, error) {
-	at, found := pack.Location, copies{sound: math.MaxInt, zones: math.MaxInt}
+	state, at, found := k.catalog.State(), pack.Location, copies{sound: math.MaxInt, zones: math.MaxInt}
 	var mu sync.Mutex
 	var parts panics.Group
 	parts.SetLimit(partsAtOnce)
 	for part := range at.Parts {
-		found.zones = min(found.zones, k.catalog.State().Zones(part.Nodes))
+		found.zones = min(found.zones, state.Zones(part.Resolve(state).Nodes))
 		parts.Go(func() error {
 			sound, faults, err := k.verifyWhereItIs(ctx, name, part)
 			mu.Lock()
@@ -159,7 +159,8 @@ func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packst
 	for {
 		sound, faults = k.verify(ctx, part)
 		patient := k.tally.shortPacks.Load() == 0 && time.Since(began) < k.MaxLag
-		mayCome := patient && sound > 0 && slices.ContainsFunc(faults, isMissing)
+		isEnough := part.OnShard() && sound >= k.catalog.State().Replicas // A former keeper is sent nothing.
+		mayCome := patient && sound > 0 && !isEnough && slices.ContainsFunc(faults, isMissing)
 		mayHaveMoved := len(faults) > 0 && nodes.Movable(part)
 		if !mayHaveMoved && !mayCome {
 			return sound, faults, nil
@@ -185,6 +186,7 @@ func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packst
 
 // verify has each node that should hold a pack read its copy, says what is wrong with which, and has damaged copies replaced.
 func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, faults []string) {
+	at = at.Resolve(k.catalog.State())
 	errs := make([]error, len(at.Nodes))
 	var asking panics.WaitGroup
 	for i, id := range at.Nodes {

@@ -52,7 +52,7 @@ func (m *Mender) GiveUpLog(
 
 // isGone reports whether every node that a pack lists has said that it has no sound copy, or is being removed.
 func (m *Mender) isGone(ctx context.Context, at packstore.Location, state *cluster.State, disks fsck.Disks) (bool, error) {
-	for _, id := range at.Nodes {
+	for _, id := range at.Resolve(state).Nodes {
 		node, member := state.Nodes[id]
 		if !member {
 			continue

@@ -33,6 +33,7 @@ var heldBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // The redundancy check, a drain and a replica rebuild all wait for leases. So a pack has no name and no lease until it
 // leaves memory, however long its first bytes take to make, and its lease ends as soon as its writer gives up.
 type PendingPack struct {
+	catalog cluster.Source
 	// begin names the pack, and sets writer. Until then, held has what was written.
 	begin  func()
 	held   []byte
@@ -63,7 +64,7 @@ type PendingPack struct {
 
 // NewPendingPack returns an empty pack for a line of a ref. The caller must Close it.
 func (db *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) *PendingPack {
-	p := &PendingPack{leaseKind: WriteLease, release: func(lease *Record) { go db.release(ctx, lease) }}
+	p := &PendingPack{catalog: db.catalog, leaseKind: WriteLease, release: func(lease *Record) { go db.release(ctx, lease) }}
 	p.begin = func() {
 		name := packstore.NewName(repo, refKey(repo, ref).Slot(), db.epoch())
 		p.at.Name, p.bucket = name, db.catalog.State().Bucket
@@ -267,6 +268,9 @@ func (p *PendingPack) guard(txn *refstore.Txn) {
 	if p.sideloaded != nil {
 		key := p.at.Name.Key()
 		txn.Sideload = refstore.Sideload{Name: string(key[:]), Data: p.sideloaded, Nodes: p.at.Nodes}
+		if p.at.OnShard() {
+			txn.Sideload.Nodes = p.catalog.State().MembersOf(p.at.Name.Slot)
+		}
 	}
 	if lease := p.stopRenewing(); lease != nil {
 		txn.Steps = append(txn.Steps, lease.remove())

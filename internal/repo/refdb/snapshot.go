@@ -11,7 +11,8 @@ import (
 // AddLayer gives a line the snapshot that was made from one of its records: the first so many layers of that record's, and
 // then a committed pending pack. It fails with ErrOutdated if the line no longer has those layers.
 func (db *DB) AddLayer(ctx context.Context, from *Record, kept int, pending *PendingPack) (*Record, error) {
-	next := line.Snapshot{Layers: append(from.Line.Snapshot.Below(kept).Layers, pending.at), Tip: from.Tip, Last: from.Line.Len()}
+	layer := pending.at.Resolve(db.State()) // It is not repaired, so it does not follow its shard.
+	next := line.Snapshot{Layers: append(from.Line.Snapshot.Below(kept).Layers, layer), Tip: from.Tip, Last: from.Line.Len()}
 	return db.amendLine(ctx, from.Key.Repo, from.Line.Name, pending, func(r *Record) (*refstore.Txn, error) {
 		now := r.Line.Snapshot
 		if now.Layer(pending.at.Name) >= 0 {

@@ -47,7 +47,7 @@ func (s *server) readLine(ctx context.Context, r request) (Line, error) {
 	}
 	for _, k := range record.Line.Packs {
 		level := (bits.Len64(uint64(k.Size/levelZeroBytes)) + 1) / 2
-		l.Packs = append(l.Packs, Pack{k.Name.String(), k.After + 1, k.Last, k.Size, level, k.Holders()})
+		l.Packs = append(l.Packs, Pack{k.Name.String(), k.After + 1, k.Last, k.Size, level, k.Holders(s.Catalog.State())})
 	}
 	return l, nil
 }

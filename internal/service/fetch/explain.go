@@ -96,7 +96,7 @@ func (s *session) explainLines(ctx context.Context) (lines []ExplainedLine, err 
 				return nil, err
 			}
 			l.Packs = append(l.Packs, ExplainedPack{
-				Name: k.Name.String(), Size: k.Size, Nodes: k.Holders(),
+				Name: k.Name.String(), Size: k.Size, Nodes: k.Holders(s.reader.RefDB.State()),
 				First: k.After + 1, Last: k.Last, Bytes: x.Bytes(), Entries: x.Count(),
 			})
 		}

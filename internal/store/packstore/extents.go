@@ -66,16 +66,12 @@ func (at Location) Punch(from, to int64) Location {
 }
 
 // Holders returns the nodes that have any part of a pack.
-func (at Location) Holders() []cluster.NodeID {
-	holders := []cluster.NodeID{}
-	for part := range at.Parts {
-		for _, id := range part.Nodes {
-			if !slices.Contains(holders, id) {
-				holders = append(holders, id)
-			}
-		}
+func (at Location) Holders(state *cluster.State) []cluster.NodeID {
+	var all Location
+	for part := range at.Resolve(state).Parts {
+		all = all.With(part.Nodes)
 	}
-	return holders
+	return all.Nodes
 }
 
 // Equal reports whether two locations have the same pack in the same places.

@@ -65,7 +65,7 @@ var (
 type Location struct {
 	Name Name
 	Size int64
-	// Nodes were each sent a copy, and a write quorum of them confirmed it.
+	// Nodes were each sent a copy, and a write quorum of them confirmed it. They may be TheShard.
 	Nodes []cluster.NodeID
 	// Extents take the place of Nodes if the pack is stored in pieces. With neither, it is in the bucket.
 	Extents []Location `json:",omitempty"`

@@ -37,12 +37,14 @@ const (
 // CensusQuery chooses holdings.
 type CensusQuery struct {
 	Slots cluster.SlotSet
-	// Node, if set, leaves out those that cannot be on that node.
+	// Node, if set, leaves out those that cannot be on that node. Of those that name their shard, it has only the slots in Kept.
 	Node cluster.NodeID
+	Kept cluster.SlotSet
 }
 
 // Chooses reports whether the query asks for a holding.
 func (q *CensusQuery) Chooses(h Holding) bool {
-	mayBeThere := q.Node == 0 || h.Need == Unsettled || slices.Contains(h.Nodes, q.Node)
+	isListed := slices.Contains(h.Nodes, q.Node) || h.OnShard() && q.Kept.Has(h.Name.Slot)
+	mayBeThere := q.Node == 0 || h.Need == Unsettled || isListed
 	return mayBeThere && q.Slots.Has(h.Name.Slot)
 }

@@ -120,9 +120,9 @@ func blame(node cluster.Node, err error) error {
 
 // Delete implements packstore.Store. It fails only if a node that it reached could not delete.
 func (c *Client) Delete(ctx context.Context, packs ...packstore.Location) error {
-	byNode := map[cluster.NodeID][]packstore.Name{}
+	state, byNode := c.catalog.State(), map[cluster.NodeID][]packstore.Name{}
 	for _, at := range packs {
-		for _, id := range at.Nodes {
+		for _, id := range at.Resolve(state).Nodes {
 			byNode[id] = append(byNode[id], at.Name)
 		}
 	}

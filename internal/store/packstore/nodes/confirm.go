@@ -12,13 +12,14 @@ import (
 // Confirm fails unless each part of a committed pack is still as durable as a new one would have to be (I2).
 func (c *Client) Confirm(ctx context.Context, at packstore.Location) error {
 	l := c.currentLayout()
+	at = at.Resolve(l.state)
 	names := map[cluster.NodeID][]packstore.Name{}
 	for part := range at.Parts {
 		for _, id := range part.Nodes {
 			names[id] = append(names[id], part.Name)
 		}
 	}
-	staying := slices.DeleteFunc(at.Holders(), func(id cluster.NodeID) bool { return !l.state.Nodes[id].Works(cluster.RolePacks) })
+	staying := slices.DeleteFunc(at.Holders(l.state), func(id cluster.NodeID) bool { return !l.state.Nodes[id].Works(cluster.RolePacks) })
 	stat := func(ctx context.Context, n cluster.Node) ([]Copy, error) { return c.Stat(ctx, n.ID, names[n.ID]...) }
 	confirmed := map[packstore.Name][]cluster.Node{}
 	for id, copies := range askEach(ctx, c, staying, stat) {

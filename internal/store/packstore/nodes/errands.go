@@ -63,10 +63,11 @@ func (c *Client) askWithOthers(ctx context.Context, id cluster.NodeID, m rpc.Met
 
 // ReadSmall returns all the blocks of a small pack from one of its disks, or nil if that takes more than a shared call.
 func (c *Client) ReadSmall(ctx context.Context, at packstore.Location) [][]byte {
-	if at.Extents != nil || len(at.Nodes) == 0 {
+	sources := c.sources(at, 0)
+	if len(sources) == 0 { // It has extents, or is in the bucket.
 		return nil
 	}
-	blocks, _ := c.askWithOthers(ctx, c.sources(at, 0)[0], methodGather, at).check(at, 0, int(at.Blocks())) // ReadBlocks can say why not.
+	blocks, _ := c.askWithOthers(ctx, sources[0], methodGather, at).check(at, 0, int(at.Blocks())) // ReadBlocks can say why not.
 	return blocks
 }
 

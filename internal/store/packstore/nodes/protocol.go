@@ -2,7 +2,7 @@
 //
 // A writer sends a pack to as many nodes as the cluster has replicas, and commits it once a majority
 // of them have synced it, in more zones than a minority (I2). It picks the nodes itself and the
-// pack's Location names them, so a failed node costs no election.
+// pack's Location names them, or their shard, so a failed node costs no election.
 // Blocks carry the writer's checksums all the way to the reader.
 package nodes
 

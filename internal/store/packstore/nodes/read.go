@@ -67,15 +67,15 @@ func (c *Client) readListed(
 	found, err := rpc.FirstAnswer(ctx, timing, len(sources), callTimeout, start, accept)
 	switch {
 	case errors.Is(err, rpc.ErrTooSlow):
-		return nil, nil, readFailure(at, append(failures, errSlow))
+		return nil, nil, c.readFailure(at, append(failures, errSlow))
 	case found || err != nil:
 		return checksummed, blocks, err
 	case hope:
-		return nil, nil, readFailure(at, failures)
+		return nil, nil, c.readFailure(at, failures)
 	case damaged > 1 && count > 1:
 		return c.readHalves(ctx, timing, at, first, count)
 	}
-	return nil, nil, &packstore.NoCopyError{Name: at.Name, Cause: readFailure(at, failures)}
+	return nil, nil, &packstore.NoCopyError{Name: at.Name, Cause: c.readFailure(at, failures)}
 }
 
 // readHalves is for copies that are all damaged, and perhaps in different blocks.
@@ -143,16 +143,17 @@ func (a answer) check(at packstore.Location, first int64, count int) ([][]byte, 
 // errSomeSilent goes with ErrGone if that rests on a majority alone.
 var errSomeSilent = errors.New("some of its nodes did not answer")
 
-// readFailure takes a majority's word that a pack is gone, since a committed pack is on a majority.
-func readFailure(at packstore.Location, failures []error) error {
+// readFailure takes a majority's word that a pack is gone, if the rest are too few to be the quorum that a committed pack is on.
+func (c *Client) readFailure(at packstore.Location, failures []error) error {
 	gone := 0
 	for _, err := range failures {
 		if errors.Is(err, packstore.ErrGone) {
 			gone++
 		}
 	}
-	switch {
-	case gone <= len(at.Nodes)/2 || errors.Is(errors.Join(failures...), packstore.ErrDamaged):
+	rest := len(at.Nodes) - gone
+	switch mayRemain := rest >= gone || rest > c.catalog.State().Replicas/2; {
+	case mayRemain || errors.Is(errors.Join(failures...), packstore.ErrDamaged):
 		return unavailable(fmt.Sprintf("no copy of pack %s can be read", at.Name), failures)
 	case gone < len(at.Nodes):
 		return fmt.Errorf("%s: %w (%w)", at.Name, packstore.ErrGone, errSomeSilent)
@@ -164,7 +165,8 @@ func readFailure(at packstore.Location, failures []error) error {
 // sources orders a pack's nodes: this one, the healthy, then the rest. Every gateway reads trunk's
 // packs, so among equals each starts with a different one, and so does each chunk of a long read.
 func (c *Client) sources(at packstore.Location, chunk int) []cluster.NodeID {
-	members := c.catalog.State().Nodes
+	state := c.catalog.State()
+	at, members := at.Resolve(state), state.Nodes
 	var healthy, rest []cluster.NodeID
 	for i := range at.Nodes {
 		id := at.Nodes[(i+chunk+int(c.self))%len(at.Nodes)]

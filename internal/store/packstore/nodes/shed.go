@@ -35,14 +35,18 @@ type shedRequest struct {
 	Name packstore.Name
 	// Ticket is zero to ask for one.
 	Ticket uint64
+	// OnShard says that the pack names its shard. A keeper then refuses, since the caller's catalog may be older than its own.
+	OnShard bool `json:",omitempty"`
 }
 
 // Shed deletes a node's copy of a pack, if each of the nodes that at lists has a sound one or can get it.
 func (c *Client) Shed(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	if len(at.Nodes) < c.catalog.State().Replicas {
+	state, req := c.catalog.State(), shedRequest{Name: at.Name, OnShard: at.OnShard()}
+	if at = at.Resolve(state); len(at.Nodes) < state.Replicas {
 		return ErrWanted
 	}
-	ticket, err := c.askToShed(ctx, id, shedRequest{Name: at.Name})
+	var err error
+	req.Ticket, err = c.askToShed(ctx, id, req)
 	if errors.Is(err, packstore.ErrGone) {
 		return nil
 	}
@@ -50,7 +54,7 @@ func (c *Client) Shed(ctx context.Context, id cluster.NodeID, at packstore.Locat
 		err = c.CopyTo(ctx, at.Nodes[i], at)
 	}
 	if err == nil {
-		_, err = c.askToShed(ctx, id, shedRequest{at.Name, ticket})
+		_, err = c.askToShed(ctx, id, req)
 	}
 	return err
 }
@@ -67,6 +71,9 @@ func (c *Client) askToShed(ctx context.Context, id cluster.NodeID, req shedReque
 }
 
 func (s server) shed(_ context.Context, req shedRequest) (ticket uint64, _ error) {
+	if req.OnShard && slices.Contains(s.peers.catalog.State().Keepers(req.Name.Slot), s.peers.self) {
+		return 0, ErrWanted
+	}
 	if _, ok := s.copying.TryLock(req.Name); !ok {
 		return 0, ErrWanted
 	}
@@ -85,18 +92,19 @@ func (s server) shed(_ context.Context, req shedRequest) (ticket uint64, _ error
 	return 0, s.disk.delete([]packstore.Name{req.Name})
 }
 
-// readChunk is readListed for a reader that may be so slow that the pack has since left all the nodes that it knows of.
+// readChunk is readListed for a reader whose record or catalog may be so old that the pack is on none of the nodes that it knows of.
 // It then asks every node, which is rare, and remembers the answer.
 func (c *Client) readChunk(
 	ctx context.Context, timing *rpc.Timing, at packstore.Location, first int64, count int,
 ) (checksummed []byte, blocks [][]byte, err error) {
-	known := c.catalog.State().Nodes
-	drained := slices.ContainsFunc(at.Nodes, func(id cluster.NodeID) bool { return !known[id].Works(cluster.RolePacks) })
-	if !drained && !Movable(at) {
+	state, moves := c.catalog.State(), at.OnShard() || Movable(at)
+	at = at.Resolve(state)
+	drained := slices.ContainsFunc(at.Nodes, func(id cluster.NodeID) bool { return !state.Nodes[id].Works(cluster.RolePacks) })
+	if !drained && !moves {
 		return c.readListed(ctx, timing, at, first, count)
 	}
 	found, _ := c.moved.GetIfPresent(at.Name)
-	checksummed, blocks, err = c.readListed(ctx, timing, withNodes(at, found), first, count)
+	checksummed, blocks, err = c.readListed(ctx, timing, at.With(found), first, count)
 	mayHaveMoved := drained || errors.Is(err, packstore.ErrGone) || packstore.NoCopy(err)
 	if err == nil || !mayHaveMoved {
 		return checksummed, blocks, err
@@ -105,7 +113,7 @@ func (c *Client) readChunk(
 		return nil, nil, err
 	}
 	c.moved.Set(at.Name, found)
-	return c.readListed(ctx, timing, withNodes(at, found), first, count)
+	return c.readListed(ctx, timing, at.With(found), first, count)
 }
 
 // findMoved returns the nodes that have a sound copy of a pack, and that at does not list.
@@ -120,13 +128,4 @@ func (c *Client) findMoved(ctx context.Context, at packstore.Location) (found []
 		}
 	}
 	return found
-}
-
-func withNodes(at packstore.Location, more []cluster.NodeID) packstore.Location {
-	for _, id := range more {
-		if !slices.Contains(at.Nodes, id) {
-			at.Nodes = append(slices.Clip(at.Nodes), id)
-		}
-	}
-	return at
 }

@@ -33,16 +33,32 @@ func (w *writer) Sideload() (packstore.Location, []byte) {
 	if members == nil {
 		return packstore.Location{}, nil
 	}
-	return packstore.Location{Name: w.name, Size: w.size, Nodes: ids(members)}, packstore.AppendChecksummed(nil, w.name, 0, w.chunk.Bytes())
+	at := packstore.Location{Name: w.name, Size: w.size, Nodes: ids(members)}
+	return w.client.nameShard(at), packstore.AppendChecksummed(nil, w.name, 0, w.chunk.Bytes())
+}
+
+// nameShard has a pack that was written to just the members of its shard say so, unless the mover may take it elsewhere.
+func (c *Client) nameShard(at packstore.Location) packstore.Location {
+	members := c.keepersFor(at.Name)
+	isLeftOut := func(n cluster.Node) bool { return !slices.Contains(at.Nodes, n.ID) }
+	onMembers := len(members) == len(at.Nodes) && !slices.ContainsFunc(members, isLeftOut)
+	if onMembers && !Movable(at) {
+		at.Nodes = []cluster.NodeID{packstore.TheShard}
+	}
+	return at
+}
+
+func (c *Client) keepersFor(name packstore.Name) []cluster.Node {
+	state := c.catalog.State()
+	if name.Epoch > state.Epoch { // A member may have begun to move or to leave, and its check would not wait for this pack.
+		return nil
+	}
+	return c.keepers.Of(state, keepersOf)[state.Owners[name.Slot]]
 }
 
 // membersFor returns the members of a pack's shard, if they are all fit to hold it.
 func (c *Client) membersFor(name packstore.Name) []cluster.Node {
-	state := c.catalog.State()
-	if name.Epoch > state.Epoch { // A member may have begun to leave, and its drain would not wait for this pack.
-		return nil
-	}
-	members := c.keepers.Of(state, keepersOf)[state.Owners[name.Slot]]
+	members := c.keepersFor(name)
 	for _, n := range members {
 		c.askRoom(n)
 		if c.unable(n) { // A slow one delays no quorum that it would not delay anyway.

@@ -91,7 +91,7 @@ func (w *writer) Commit() (_ packstore.Location, err error) {
 	if err != nil {
 		return packstore.Location{}, err
 	}
-	return at, nil
+	return w.client.nameShard(at), nil
 }
 
 func (w *writer) Abort() {

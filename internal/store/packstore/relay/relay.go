@@ -91,7 +91,7 @@ func (s *Store) ask(ctx context.Context, addr string, r request) ([][]byte, erro
 func (s *Store) relayFor(r request) string {
 	state := s.Catalog.State()
 	cell := s.cell.Of(state, s.cellIn)
-	onFewOthers := len(r.at.Nodes) > 0 && !slices.Contains(r.at.Nodes, s.Self)
+	onFewOthers := len(r.at.Nodes) > 0 && !slices.Contains(r.at.Resolve(state).Nodes, s.Self)
 	if len(cell) == 0 || !onFewOthers || !r.isCommon(state) {
 		return ""
 	}

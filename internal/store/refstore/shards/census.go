@@ -20,7 +20,8 @@ func (c *Client) Census(
 	if err != nil {
 		return nil, err
 	}
-	watermarks, req := map[cluster.Slot]refstore.Fence{}, proto.CensusRequest{CensusQuery: refstore.CensusQuery{Node: q.Node}}
+	watermarks, req := map[cluster.Slot]refstore.Fence{}, proto.CensusRequest{CensusQuery: q}
+	req.Slots = cluster.SlotSet{}
 	for slot := range q.Slots.All {
 		if before.Table.Owned.Has(slot) {
 			watermarks[slot] = before.Table.Slots[slot].Watermark

@@ -22,6 +22,9 @@ func (r *CensusRequest) Fields(c *message.Codec) {
 	for i := range r.Slots {
 		message.Int(c, message.Number(3+i), &r.Slots[i])
 	}
+	for i := range r.Kept {
+		message.Int(c, message.Number(3+len(r.Slots)+i), &r.Kept[i])
+	}
 }
 
 // EncodeHolding returns a holding as a row of the census, which sorts by the pack's name.
