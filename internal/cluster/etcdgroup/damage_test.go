@@ -167,7 +167,7 @@ func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
 		"the latest changes": func() (string, error) { return changes(0) },
 		"earlier changes":    func() (string, error) { return changes(1) },
 	}
-	rows, want := s.rows(0, schema.Key), map[string]string{}
+	rows, want := s.rows(0, etcdgroup.ChangesBucket), map[string]string{}
 	for name, read := range reads {
 		var err error
 		want[name], err = read()
@@ -200,7 +200,7 @@ func TestNoFlippedBitOfAStoppedMembersRowIsBelieved(t *testing.T) {
 	s.apply(putting("gone", "soon"))
 	s.apply(deleting("gone"))
 	s.awaitApplied(0)
-	changes := s.rows(0, schema.Key)
+	changes := s.rows(0, etcdgroup.ChangesBucket)
 	slices.Reverse(changes) // A write that was tried twice has left a row that is replaced.
 	rows := s.rows(0, schema.Members)
 	for _, text := range [][]byte{value(0), []byte("gone")} {
@@ -657,7 +657,7 @@ func TestAnOnlyVoterThatCannotTellWhatItHasLostDoesNotServe(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(s *story){
 		"a key": func(s *story) { s.flip(0, "member/snap/db", []byte("key-")) },
-		"a row": func(s *story) { s.dropRow(0, schema.Key, value(1)) },
+		"a row": func(s *story) { s.dropRow(0, etcdgroup.ChangesBucket, value(1)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, 1)
@@ -689,7 +689,7 @@ func TestARowCannotBeLostUnseenDuringACompaction(t *testing.T) {
 	s.Stop(0)
 	s.must(os.WriteFile(s.database(0), file.Bytes(), 0o600))
 	s.must(etcdgroup.InspectDatabase(s.dir(0)))
-	s.dropRow(0, schema.Key, value(1))
+	s.dropRow(0, etcdgroup.ChangesBucket, value(1))
 	if etcdgroup.InspectDatabase(s.dir(0)) == nil {
 		t.Error("the loss is not seen")
 	}
@@ -707,7 +707,7 @@ func TestACompactionThatIsCutShortIsResumed(t *testing.T) {
 	if _, err := s.Nodes[0].Member.Server().Range(t.Context(), old); !errors.Is(err, etcdgroup.ErrCompacted) {
 		t.Errorf("reading what was to be compacted: %v", err)
 	}
-	grouptest.Await(t, "the old rows to go", func() bool { return len(s.rows(0, schema.Key)) < 2*len(puttingMany().Success) })
+	grouptest.Await(t, "the old rows to go", func() bool { return len(s.rows(0, etcdgroup.ChangesBucket)) < 2*len(puttingMany().Success) })
 	s.Stop(0)
 	s.must(etcdgroup.InspectDatabase(s.dir(0)))
 }

@@ -28,7 +28,7 @@ func (s *story) hollow(i int) {
 		if err := tx.DeleteBucket(schema.Members.Name()); err != nil {
 			return err
 		}
-		return tx.DeleteBucket(schema.Key.Name())
+		return tx.DeleteBucket(etcdgroup.ChangesBucket.Name())
 	}))
 }
 
@@ -58,7 +58,7 @@ func (s *story) viewDatabase(i int, view func(tx *bolt.Tx) error) {
 
 func (s *story) storedChanges(i int) (rows []string) {
 	s.viewDatabase(i, func(tx *bolt.Tx) error {
-		return tx.Bucket(schema.Key.Name()).ForEach(func(place, row []byte) error {
+		return tx.Bucket(etcdgroup.ChangesBucket.Name()).ForEach(func(place, row []byte) error {
 			rows = append(rows, string(place)+string(row))
 			return nil
 		})
@@ -73,7 +73,7 @@ func (s *story) pagesOfChanges(i int) (offsets []int64) {
 	s.viewDatabase(i, func(tx *bolt.Tx) error {
 		const firstChildAt = 16 + 8
 		pageBytes := int64(tx.DB().Info().PageSize)
-		root := int64(tx.Bucket(schema.Key.Name()).Root()) * pageBytes
+		root := int64(tx.Bucket(etcdgroup.ChangesBucket.Name()).Root()) * pageBytes
 		offsets = []int64{root, int64(binary.NativeEndian.Uint64(data[root+firstChildAt:])) * pageBytes}
 		return nil
 	})

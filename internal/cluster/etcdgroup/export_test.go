@@ -336,3 +336,5 @@ func (s *Server) PrepareSnapshot() (save func() error) {
 		return (*storageOf(s.e.EtcdServer)).SaveSnap(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: members}})
 	}
 }
+
+var ChangesBucket = changesBucket

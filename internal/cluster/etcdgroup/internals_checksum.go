@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +19,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
+
+	"coppice.dev/coppice/internal/support/rowset"
 )
 
 // Checksums.
@@ -30,10 +35,22 @@ var (
 	applierOf = field[etcdserver.EtcdServer, apply.UberApplier]("uberApply")
 )
 
+// etcd builds an index of its own as it starts, before its store can be wrapped, and that took most of a start. So the bucket
+// that its store knows is an empty one, for which the wrapper reads and writes changesBucket.
+var changesBucket = schema.Key
+
+func init() { schema.Key = emptyBucket{changesBucket} }
+
+type emptyBucket struct{ backend.Bucket }
+
+func (emptyBucket) ID() backend.BucketID { return math.MaxUint8 }
+func (emptyBucket) Name() []byte         { return []byte("no_changes") }
+
 // interceptDatabase must be called before the server starts.
 func interceptDatabase(server *etcdserver.EtcdServer, known *commits) (*checkedStore, error) {
 	committing := server.Backend().BatchTx()
 	committing.Lock()
+	committing.UnsafeCreateBucket(changesBucket)
 	*indexerOf(server) = &checkedIndexer{ConsistentIndexer: *indexerOf(server), commits: known}
 	committing.Unlock()
 	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
@@ -90,16 +107,45 @@ func (b *checkedBackend) scan() error {
 	tx := b.Backend.ReadTx()
 	tx.RLock()
 	defer tx.RUnlock()
-	return tx.UnsafeForEach(schema.Key, func(place, row []byte) error {
-		var c Change
-		if err := c.parse(place, row); err != nil {
-			return err
+	goesOn := func(revision int64) bool {
+		places, _ := tx.UnsafeRange(changesBucket, placeOf(revision), []byte{0xff}, 1)
+		return len(places) > 0
+	}
+	end := int64(sort.Search(math.MaxInt, func(revision int) bool { return !goesOn(int64(revision)) }))
+	parts, err := readParts(partsBefore(end), func(from, to int64) (part scanned, _ error) {
+		var memory []byte
+		for place, row := range history(tx, from, to) {
+			var c Change
+			if err := c.parse(place, row); err != nil {
+				return part, err
+			}
+			if cap(memory) < usualRowBytes {
+				memory = make([]byte, 0, min(len(part.rows)+1, digestPageRows)*usualRowBytes)
+			}
+			indexed := appendRow(memory, c.Key, keyState{c.Revision, c.Number, c.Deleted, c.created, c.version})
+			part.rows, memory = append(part.rows, indexed), indexed[len(indexed):]
+			part.tally.add(place)
+			part.lastPlace, part.hasDamage = place, part.hasDamage || !isSound(place, row)
 		}
-		b.index.add(c.Key, keyState{c.Revision, c.Number, c.Deleted, c.created, c.version})
-		b.tally.add(place)
-		b.lastPlace, b.scannedDamage = append(b.lastPlace[:0], place...), b.scannedDamage || !isSound(place, row)
-		return nil
+		return part, nil
 	})
+	rows := make([][][]byte, len(parts))
+	for i, part := range parts {
+		rows[i], b.tally, b.scannedDamage = part.rows, b.tally+part.tally, b.scannedDamage || part.hasDamage
+		if part.lastPlace != nil {
+			b.lastPlace = bytes.Clone(part.lastPlace)
+		}
+	}
+	b.index.rows = rowset.Of(slices.Concat(rows...), readers)
+	return err
+}
+
+// scanned is what scan has found in one part of the history. Its rows are the index's.
+type scanned struct {
+	rows      [][]byte
+	tally     tally
+	lastPlace []byte
+	hasDamage bool
 }
 
 func (b *checkedBackend) fail() error {
@@ -118,7 +164,7 @@ func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Bac
 // lookUp returns the change at a place, or else a stand-in for it, since etcd can take no error here. A stand-in has no
 // key, by which readers know it.
 func (b *checkedBackend) lookUp(tx backend.UnsafeReader, place []byte) (places, changes [][]byte) {
-	places, rows := tx.UnsafeRange(schema.Key, place, nil, 0)
+	places, rows := tx.UnsafeRange(changesBucket, place, nil, 0)
 	if len(rows) == 1 && isSound(place, rows[0]) {
 		rows[0] = rows[0][:len(rows[0])-trailerBytes]
 		return places, rows
@@ -138,10 +184,13 @@ type checkedReadTx struct {
 }
 
 func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, limit int64) (keys, values [][]byte) {
-	if isChanges(bucket) && end == nil {
+	switch {
+	case !isChanges(bucket):
+		return tx.ReadTx.UnsafeRange(bucket, storedKey(start), end, limit)
+	case end == nil:
 		return tx.of.lookUp(tx.ReadTx, start)
 	}
-	if index := tx.of.restoring.Load(); index != nil && isChanges(bucket) {
+	if index := tx.of.restoring.Load(); index != nil {
 		// A restore is about to fill an index of etcd's own. It is shown one empty change, from which to take its revision.
 		*index = &tx.of.index
 		tx.of.restoring.Store(nil)
@@ -149,7 +198,7 @@ func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, li
 			return [][]byte{tx.of.lastPlace}, [][]byte{nil}
 		}
 	}
-	return tx.ReadTx.UnsafeRange(bucket, storedKey(start), end, limit)
+	return tx.ReadTx.UnsafeRange(changesBucket, start, end, limit)
 }
 
 type checkedBatchTx struct {
@@ -172,7 +221,7 @@ func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte
 	if isChanges(bucket) {
 		var change Change
 		_ = change.parse(place, value) // etcd has just encoded it.
-		value, tx.of.changed = withChecksums(place, change.Key, value), true
+		bucket, value, tx.of.changed = changesBucket, withChecksums(place, change.Key, value), true
 		tx.of.tally.add(place)
 	}
 	tx.BatchTx.UnsafeSeqPut(bucket, place, value)
@@ -181,7 +230,7 @@ func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte
 func (tx checkedBatchTx) UnsafeDelete(bucket backend.Bucket, place []byte) {
 	if isChanges(bucket) {
 		tx.of.tally.remove(place)
-		tx.of.changed = true
+		bucket, tx.of.changed = changesBucket, true
 	}
 	tx.BatchTx.UnsafeDelete(bucket, place)
 }

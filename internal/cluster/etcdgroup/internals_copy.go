@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3"
@@ -32,6 +33,9 @@ import (
 // database without syncing the folder, and stamps the old database with the copy's index as it closes
 // it. So a power loss can bring back the old one, which etcd would take to be up to date.
 func finishCopy(dir string) error {
+	if len(copiesIn(dir)) == 0 { // To find the last snapshot reads the whole log.
+		return nil
+	}
 	snapshot, err := lastSnapshot(dir)
 	if err != nil {
 		return fmt.Errorf("finding the last copy: %w", err)
@@ -53,14 +57,21 @@ func copyName(index uint64) string { return fmt.Sprintf("%016x.snap.db", index) 
 // arrivals is the folder in which the transport stores a copy, before it passes on the message that came with it.
 func arrivals(dir string) string { return filepath.Join(datadir.ToMemberDir(dir), "arrivals") }
 
-// clearCopies removes those that an earlier run has left, and must follow finishCopy.
-func clearCopies(dir string) error {
+func copiesIn(dir string) (paths []string) {
 	files, _ := os.ReadDir(datadir.ToSnapDir(dir)) // A new member has no such folder.
 	for _, file := range files {
 		if strings.HasSuffix(file.Name(), ".snap.db") {
-			if err := os.Remove(filepath.Join(datadir.ToSnapDir(dir), file.Name())); err != nil {
-				return err
-			}
+			paths = append(paths, filepath.Join(datadir.ToSnapDir(dir), file.Name()))
+		}
+	}
+	return paths
+}
+
+// clearCopies removes those that an earlier run has left, and must follow finishCopy.
+func clearCopies(dir string) error {
+	for _, path := range copiesIn(dir) {
+		if err := os.Remove(path); err != nil {
+			return err
 		}
 	}
 	return errors.Join(os.RemoveAll(arrivals(dir)), os.MkdirAll(arrivals(dir), 0o700))
@@ -68,7 +79,7 @@ func clearCopies(dir string) error {
 
 // inspectCopy reads all of a copy from the leader. A start makes any bucket that is missing, but a copy must have them all.
 func inspectCopy(path string) (copied Progress, err error) {
-	err = withoutFaults(func() error { return copied.readDatabaseAt(path, schema.AllBuckets) })
+	err = withoutFaults(func() error { return copied.readDatabaseAt(path, append([]backend.Bucket{schema.Key}, schema.AllBuckets...)) })
 	return copied, err
 }
 

@@ -64,15 +64,10 @@ func (p *Progress) readDatabaseAt(path string, required []backend.Bucket) error 
 			if err := pages.check(bucket); err != nil {
 				return err
 			}
-			var previous []byte
-			return bucket.ForEach(func(key, value []byte) error {
-				// A search goes through the inner pages, which a scan hardly reads.
-				if bytes.Compare(previous, key) >= 0 || !bytes.Equal(bucket.Get(key), value) {
-					return errors.New("the database is out of order")
-				}
-				previous = key
-				return found.readRow(name, key, value)
-			})
+			if bytes.Equal(name, changesBucket.Name()) && found.readSoundChanges(bucket) {
+				return nil
+			}
+			return found.readRows(name, bucket, nil, nil)
 		})
 	})
 	return cmp.Or(err, found.check())
@@ -91,10 +86,63 @@ type contents struct {
 	tally, storedTally tally
 }
 
+var errOutOfOrder = errors.New("the database is out of order")
+
+// readRows reads a bucket from one of its keys up to another. Nil is no bound.
+func (c *contents) readRows(name []byte, bucket *bolt.Bucket, from, to []byte) error {
+	rows, search := bucket.Cursor(), bucket.Cursor()
+	key, value := rows.First()
+	if from != nil {
+		key, value = rows.Seek(from)
+	}
+	for previous := []byte(nil); key != nil && (to == nil || !bytes.Equal(key, to)); key, value = rows.Next() {
+		// A search goes through the inner pages, which a scan hardly reads.
+		foundKey, foundValue := search.Seek(key)
+		isFound := bytes.Equal(foundKey, key) && bytes.Equal(foundValue, value)
+		if bytes.Compare(previous, key) >= 0 || !isFound {
+			return errOutOfOrder
+		}
+		if err := c.readRow(name, key, value); err != nil {
+			return err
+		}
+		previous = key
+	}
+	if !bytes.Equal(key, to) {
+		return errOutOfOrder
+	}
+	return nil
+}
+
+// readSoundChanges is a quicker readRows for the changes. It gives up at any damage, since later rows say whether that matters.
+func (c *contents) readSoundChanges(bucket *bolt.Bucket) (done bool) {
+	rows, bounds := bucket.Cursor(), [][]byte{nil}
+	last, _ := rows.Last()
+	if last == nil {
+		return false
+	}
+	for _, revision := range partsBefore(mvcc.BytesToRev(last).Main) {
+		if place, _ := rows.Seek(placeOf(revision)); bytes.Compare(place, bounds[len(bounds)-1]) > 0 {
+			bounds = append(bounds, place)
+		}
+	}
+	parts, err := readParts(append(bounds, nil), func(from, to []byte) (contents, error) {
+		part := contents{damaged: map[string]bool{}}
+		err := part.readRows(changesBucket.Name(), bucket, from, to)
+		return part, err
+	})
+	if err != nil || slices.ContainsFunc(parts, func(part contents) bool { return len(part.damaged) > 0 }) {
+		return false
+	}
+	for _, part := range parts {
+		c.revision, c.tally = part.revision, c.tally+part.tally
+	}
+	return true
+}
+
 func (c *contents) readRow(bucket, key, value []byte) (err error) {
 	inMeta := func(name []byte) bool { return bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, name) }
 	switch {
-	case bytes.Equal(bucket, schema.Key.Name()):
+	case bytes.Equal(bucket, changesBucket.Name()):
 		return c.readChange(key, value)
 	case bytes.Equal(bucket, schema.Members.Name()):
 		return c.readMember(key, value)

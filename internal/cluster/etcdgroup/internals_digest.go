@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 // Digests.
@@ -27,24 +28,51 @@ func (e *engine) sumAt(ctx context.Context, revision int64) (sum uint64, _ error
 		return 0, err
 	}
 	defer raw.RUnlock()
-	latest := map[uint64]uint64{}
-	for place, row := range historyUntil(raw, revision) {
-		var c Change
-		switch {
-		case ctx.Err() != nil || e.stopping.Load():
-			return 0, errNotRunning
-		case !isSound(place, row) || c.parse(place, row) != nil:
-			return 0, database.fail()
-		case c.Deleted:
-			delete(latest, xxhash.Sum64(c.Key))
-		default:
-			latest[xxhash.Sum64(c.Key)] = xxhash.Sum64(row[:len(row)-trailerBytes])
+	parts, err := readParts(partsBefore(revision+1), func(from, to int64) (hashed []hashedChange, _ error) {
+		for place, row := range history(raw, from, to) {
+			var c Change
+			switch {
+			case ctx.Err() != nil || e.stopping.Load():
+				return nil, errNotRunning
+			case !isSound(place, row) || c.parse(place, row) != nil:
+				return nil, database.fail()
+			case c.Deleted:
+				hashed = append(hashed, hashedChange{key: xxhash.Sum64(c.Key)})
+			default:
+				hashed = append(hashed, hashedChange{xxhash.Sum64(c.Key), xxhash.Sum64(row[:len(row)-trailerBytes])})
+			}
 		}
+		return hashed, nil
+	})
+	if err != nil {
+		return 0, err
 	}
-	for _, hash := range latest {
-		sum += hash
+	return sumOfLatest(parts), nil
+}
+
+// hashedChange has zero for the row of a deletion.
+type hashedChange struct{ key, row uint64 }
+
+// sumOfLatest sums the last change of each key. Each reader takes a share of the keys.
+func sumOfLatest(parts [][]hashedChange) uint64 {
+	var sum atomic.Uint64
+	var summing sync.WaitGroup
+	for share := range uint64(readers) {
+		summing.Go(func() {
+			latest, own := map[uint64]uint64{}, uint64(0)
+			for _, part := range parts {
+				for _, c := range part {
+					if c.key%uint64(readers) == share {
+						own += c.row - latest[c.key]
+						latest[c.key] = c.row
+					}
+				}
+			}
+			sum.Add(own)
+		})
 	}
-	return sum, nil
+	summing.Wait()
+	return sum.Load()
 }
 
 // openHistory returns a read that has all of a revision, and that holds up neither a write nor a compaction.
@@ -63,17 +91,17 @@ func (e *engine) openHistory(revision int64) (*checkedBackend, backend.ReadTx, e
 	}
 }
 
-// historyUntil yields the rows up to a revision, in order. etcd cuts a limited read in the middle, where its buffer begins.
+// history yields the rows from one revision up to another, in order. etcd cuts a limited read in the middle, where its buffer begins.
 // So this asks for a span of revisions, and narrows that until it has all of them.
-func historyUntil(raw backend.ReadTx, revision int64) iter.Seq2[[]byte, []byte] {
+func history(raw backend.UnsafeReader, first, end int64) iter.Seq2[[]byte, []byte] {
 	return func(yield func(place, row []byte) bool) {
 		var last []byte
-		for from, span := int64(0), int64(1); from <= revision; {
-			to, limit := min(from+span, revision+1), int64(digestPageRows)
+		for from, span := first, int64(1); from < end; {
+			to, limit := min(from+span, end), int64(digestPageRows)
 			if span == 1 {
 				limit = 0
 			}
-			places, rows := raw.UnsafeRange(schema.Key, placeOf(from), placeOf(to), limit)
+			places, rows := raw.UnsafeRange(changesBucket, placeOf(from), placeOf(to), limit)
 			if span > 1 && len(places) == digestPageRows {
 				span /= 2
 				continue

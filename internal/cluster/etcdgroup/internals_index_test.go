@@ -24,6 +24,9 @@ func exercise(t *testing.T, wrap func(mvcc.WatchableKV) mvcc.KV) (lines []string
 	config.Path, config.UnsafeNoFsync = filepath.Join(t.TempDir(), "db"), true
 	database := backend.New(config)
 	defer database.Close()
+	database.BatchTx().Lock()
+	database.BatchTx().UnsafeCreateBucket(changesBucket)
+	database.BatchTx().Unlock()
 	store := wrap(mvcc.New(zap.NewNop(), database, &lease.FakeLessor{}, mvcc.StoreConfig{CompactionBatchLimit: 7, CompactionSleepInterval: time.Nanosecond}))
 	defer store.Close()
 	note := func(answer ...any) { lines = append(lines, fmt.Sprintln(answer...)) }
@@ -49,7 +52,8 @@ func exercise(t *testing.T, wrap func(mvcc.WatchableKV) mvcc.KV) (lines []string
 			store.Commit()
 			tx := database.ConcurrentReadTx()
 			places, _ := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
-			note(err, places)
+			wrappers, _ := tx.UnsafeRange(changesBucket, []byte{0}, []byte{0xff}, 0)
+			note(err, append(places, wrappers...))
 			tx.RUnlock()
 		case n < 500:
 			tx := store.Write(traceutil.TODO())

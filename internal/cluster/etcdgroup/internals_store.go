@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -115,7 +114,7 @@ func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error
 	if until == tx.Revision() {
 		end, last = []byte{0xff}, until
 	}
-	places, stored := raw.UnsafeRange(schema.Key, placeOf(since+1), end, 0)
+	places, stored := raw.UnsafeRange(changesBucket, placeOf(since+1), end, 0)
 
 	c := Change{Revision: max(since, 1)} // Every revision but the first has a change.
 	for i, place := range places {

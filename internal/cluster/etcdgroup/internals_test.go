@@ -16,7 +16,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -155,9 +154,9 @@ func TestChangesComeOnceAndInOrderWhereverEtcdKeepsThem(t *testing.T) {
 	backend.ForceCommit()
 	tx := backend.BatchTx()
 	tx.LockOutsideApply()
-	places, stored := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+	places, stored := tx.UnsafeRange(etcdgroup.ChangesBucket, []byte{0}, []byte{0xff}, 0)
 	for i := len(places) - 2; i < len(places); i++ {
-		tx.UnsafeSeqPut(schema.Key, slices.Clone(places[i]), slices.Clone(stored[i]))
+		tx.UnsafeSeqPut(etcdgroup.ChangesBucket, slices.Clone(places[i]), slices.Clone(stored[i]))
 	}
 	tx.Unlock()
 	if got, err := read(since); err != nil || !slices.Equal(got, want) {

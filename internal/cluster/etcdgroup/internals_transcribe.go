@@ -148,7 +148,7 @@ func (t *transcript) copyBucket(name []byte, from *bolt.Bucket) error {
 		}
 		to.FillPercent = 0.9
 		for size := 0; key != nil && size < transcribedBytesPerCommit; key, value = rows.Next() {
-			if bytes.Equal(name, schema.Key.Name()) {
+			if bytes.Equal(name, changesBucket.Name()) {
 				if value, err = t.change(key, value); err != nil {
 					return err
 				}

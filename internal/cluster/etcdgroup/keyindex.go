@@ -70,12 +70,17 @@ func parseRow(row []byte) (name []byte, s keyState) {
 	return row[:at], s
 }
 
-func (x *keyIndex) add(key []byte, s keyState) {
-	row := appendRevision(appendName(make([]byte, 0, usualRowBytes), key), s.revision)
+func appendRow(row, key []byte, s keyState) []byte {
+	row = appendRevision(appendName(row, key), s.revision)
 	row = binary.BigEndian.AppendUint32(row, ^uint32(s.number))
 	if !s.deleted {
 		row = binary.AppendVarint(binary.AppendVarint(row, s.created), s.version)
 	}
+	return row
+}
+
+func (x *keyIndex) add(key []byte, s keyState) {
+	row := appendRow(make([]byte, 0, usualRowBytes), key, s)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.rows.Add(row)

@@ -13,7 +13,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -165,7 +164,7 @@ var damages = map[string]func(s *story, i int) func(){
 		return func() { s.flip(i, "member/snap/db", value(1)) }
 	},
 	"database without a row": func(s *story, i int) func() {
-		return func() { s.dropRow(i, schema.Key, value(1)) }
+		return func() { s.dropRow(i, etcdgroup.ChangesBucket, value(1)) }
 	},
 	"database that has gone astray": func(s *story, i int) func() { // Only a digest shows this.
 		s.awaitApplied(i)

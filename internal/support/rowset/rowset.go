@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"sync"
 )
 
 // pageBytes is the size past which a page of a Set is split.
@@ -17,6 +18,45 @@ const pageBytes = 4 << 10
 type Set struct {
 	// pages are in order, and none is empty.
 	pages [][]byte
+}
+
+// Of returns the set of some rows, much sooner than Add would. It sorts them on so many cores.
+func Of(rows [][]byte, cores int) (s Set) {
+	sortRows(rows, cores)
+	var page []byte
+	for i, row := range rows {
+		if i > 0 && bytes.Equal(row, rows[i-1]) {
+			continue
+		}
+		if len(page) > 0 && len(page)+len(row) > pageBytes/2 {
+			s.pages, page = append(s.pages, bytes.Clone(page)), page[:0]
+		}
+		page = append(binary.AppendUvarint(page, uint64(len(row))), row...)
+	}
+	if len(page) > 0 {
+		s.pages = append(s.pages, page)
+	}
+	return s
+}
+
+// sortRows is a merge sort of as many runs as there are cores.
+func sortRows(rows [][]byte, cores int) {
+	if cores <= 1 {
+		slices.SortFunc(rows, bytes.Compare)
+		return
+	}
+	first, second := slices.Clone(rows[:len(rows)/2]), rows[len(rows)/2:]
+	var sorting sync.WaitGroup
+	sorting.Go(func() { sortRows(first, cores/2) })
+	sortRows(second, cores-cores/2)
+	sorting.Wait()
+	for i := 0; len(first) > 0; i++ { // What is then left of the second is in its place.
+		if len(second) > 0 && bytes.Compare(second[0], first[0]) < 0 {
+			rows[i], second = second[0], second[1:]
+		} else {
+			rows[i], first = first[0], first[1:]
+		}
+	}
 }
 
 // rowAt returns the row at an offset of a page, and the offset of the next.

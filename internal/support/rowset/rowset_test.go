@@ -25,6 +25,12 @@ func TestARowSetIsASortedSet(t *testing.T) {
 		if step%200 != 0 {
 			continue
 		}
+		if step%1000 == 0 { // It goes on from a set that was made at once, with a row twice.
+			rows := slices.Collect(set.From(nil, nil))
+			rows = append(rows, rows[:min(1, len(rows))]...)
+			random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+			set = Of(rows, 1+step/1000%5)
+		}
 		want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(other string) bool { return other < row })
 		got := slices.Collect(set.From([]byte(row), nil))
 		if !slices.EqualFunc(got, want, func(a []byte, b string) bool { return string(a) == b }) {

@@ -14,12 +14,15 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/segments"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -87,17 +90,17 @@ func (d *Disk) audit() error {
 	if err != nil {
 		return err
 	}
-	a := auditor{Disk: d, segmentBytes: make(map[uint64]int64, len(finished))}
+	a := &auditor{Disk: d, segmentBytes: make(map[uint64]int64, len(finished))}
 	for _, s := range finished {
 		a.segmentBytes[s.Number] = s.Bytes
 	}
+	var slots errgroup.Group
+	slots.SetLimit(cores.Count)
 	for slot := range cluster.Slot(cluster.Slots) {
-		err := d.walk(indexKey(packstore.Name{Slot: slot}), indexKey(packstore.Name{Slot: slot + 1}), a.check)
-		// A corrupt table is left to containCorruption, and the fingerprint shows that it hid something.
-		failedOtherwise := err != nil && !isDamage(err)
-		if a.failure != nil || failedOtherwise {
-			return cmp.Or(a.failure, err)
-		}
+		slots.Go(func() error { return a.checkSlot(slot) })
+	}
+	if err := slots.Wait(); err != nil {
+		return err
 	}
 	if a.marked > 0 {
 		slog.Error("some packs' files are missing or cut short; they will be fetched from other nodes", "packs", a.marked)
@@ -115,24 +118,38 @@ func (d *Disk) audit() error {
 type auditor struct {
 	*Disk
 	segmentBytes map[uint64]int64
+
+	mu sync.Mutex
 	// found is the fingerprint of the entries that are there.
-	found   uint64
-	marked  int
-	failure error
+	found  uint64
+	marked int
 }
 
-func (a *auditor) check(e entry) (more bool) {
-	a.found += fingerprintOf(e.Name)
-	a.account(1, e.Size)
-	if e.Damaged || a.fits(e) {
+func (a *auditor) checkSlot(slot cluster.Slot) (failure error) {
+	var found uint64
+	var packs, bytes int64
+	var misfits []entry
+	err := a.walk(indexKey(packstore.Name{Slot: slot}), indexKey(packstore.Name{Slot: slot + 1}), func(e entry) bool {
+		found, packs, bytes = found+fingerprintOf(e.Name), packs+1, bytes+e.Size
+		if !e.Damaged && !a.fits(e) {
+			misfits = append(misfits, e)
+		}
 		return true
+	})
+	if err != nil && !isDamage(err) { // A corrupt table is left to containCorruption, and the fingerprint shows that it hid something.
+		return err
 	}
-	a.marked++
-	if e.small() && !a.indexLost.Load() {
-		a.failure = a.noteIndexLost() // The pack may have moved, and Pebble have lost the entry that said so.
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.found, a.marked = a.found+found, a.marked+len(misfits)
+	a.account(packs, bytes)
+	for _, e := range misfits {
+		if e.small() && !a.indexLost.Load() {
+			failure = cmp.Or(failure, a.noteIndexLost()) // The pack may have moved, and Pebble have lost the entry that said so.
+		}
+		failure = cmp.Or(failure, a.markDamaged(e))
 	}
-	a.failure = cmp.Or(a.failure, a.markDamaged(e))
-	return a.failure == nil
+	return failure
 }
 
 // fits reports whether a copy's file is there, and goes on as far as the copy does.
