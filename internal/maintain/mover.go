@@ -10,12 +10,13 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
-	// movesAtOnce is how many copies one shard moves at a time. They are few so that pushes come first.
-	movesAtOnce = 2
+	// movesAtOnce is how many copies one shard moves at a time. They are few so that pushes come first. To shed one mostly waits.
+	movesAtOnce, shedsAtOnce = 2, 8
 	// moverPause is the pause between passes, and how often an idle mover looks whether there has been a scan or a join.
 	moverPause = 500 * time.Millisecond
 )
@@ -120,9 +121,9 @@ func (m *mover) pass(ctx context.Context, found *movables) int {
 		taken[due.part] = true
 		return again
 	})
-	moves = append(moves[:min(share, len(moves))], found.leftOver.items...)
+	leftOver := found.leftOver.items
 	found.leftOver.items = nil
-	return eachAtMost(ctx, movesAtOnce, "move", moves, m.move)
+	return eachAtMost(ctx, movesAtOnce, "move", moves[:min(share, len(moves))], m.move) + eachAtMost(ctx, shedsAtOnce, "move", leftOver, m.move)
 }
 
 // measure asks the nodes that have some parts, and a few others in turn, unless they are departing.
@@ -142,6 +143,7 @@ func (m *mover) measure(ctx context.Context, state *cluster.State, parts []lineP
 
 // move makes a move, or with no node to go to finishes one, and notes in its part where that now is.
 func (w *Worker) move(ctx context.Context, m move) error {
+	admit.Yield(ctx)
 	fix := &repair{line: lineKey{m.part.pack.Name.Repo, m.part.line}, pack: m.part.pack, departing: []cluster.NodeID{m.from}}
 	if err := w.stillAsScanned(ctx, m.part); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 const (
@@ -237,6 +238,7 @@ func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repa
 	if len(moves) == 0 {
 		return
 	}
+	admit.Yield(ctx)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	r, err := w.ObjectDB.RefDB.Relocate(ctx, fixes[0].line.Name, moves...)

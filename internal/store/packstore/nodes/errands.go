@@ -3,6 +3,7 @@ package nodes
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -119,7 +120,11 @@ func (s server) copyAll(ctx context.Context, packs []packstore.Location) ([]bool
 	if s.leaving() {
 		return nil, nil
 	}
-	s.peers.Gather(ctx, packs, func(packstore.Name) {})
+	lacking, _ := s.peers.Lacking(packs) // If it cannot tell, each is tried alone.
+	got := s.peers.Gather(ctx, lacking, func(packstore.Name) {})
+	if len(got) == len(packs) {
+		return slices.Repeat([]bool{true}, len(packs)), nil
+	}
 	readNothing := func(context.Context, packstore.Location, int64) ([]byte, error) { return nil, errLeftOut }
 	return doEach(packs, func(at packstore.Location) error { return s.copy(ctx, at, readNothing) }), nil
 }

@@ -216,21 +216,26 @@ func (r gatherReply) bytes() (bytes int) {
 	return bytes
 }
 
-func (s server) gather(_ context.Context, body []byte) ([]byte, error) {
+func (s server) gather(ctx context.Context, body []byte) (encoded []byte, _ error) {
 	var wanted copyList
 	if message.Decode(body, wanted.fields) != nil || len(wanted) > gatheredPacks {
 		return nil, message.ErrMalformed
 	}
 	reply, room := make(gatherReply, len(wanted)), int64(chunkBytes)
-	for i, want := range wanted {
+	for _, want := range wanted {
 		if want.Size < 0 || want.Size > room {
 			return nil, message.ErrMalformed
 		}
 		room -= want.Size
-		if checksummed, err := s.disk.read(nil, want, 0, chunkBlocks); err == nil {
-			reply[i].checksummed = checksummed
-		}
 	}
-	// To grow the reply pack by pack would copy it several times.
-	return message.Append(make([]byte, 0, reply.bytes()), reply.fields), nil
+	err := s.pace.Step(ctx, func() {
+		for i, want := range wanted {
+			if checksummed, err := s.disk.read(nil, want, 0, chunkBlocks); err == nil {
+				reply[i].checksummed = checksummed
+			}
+		}
+		// To grow the reply pack by pack would copy it several times.
+		encoded = message.Append(make([]byte, 0, reply.bytes()), reply.fields)
+	})
+	return encoded, err
 }

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/keylock"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/space"
@@ -37,11 +38,12 @@ type server struct {
 	copying *keylock.Locks[packstore.Name]
 	// tickets has, by name, those of the copies that may be shed.
 	tickets *sync.Map
+	pace    *admit.RepairPace
 }
 
 // Serve answers calls about the packs on disk. It fetches copies from other nodes through peers.
 func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
-	s := server{disk, peers, &rpc.Timing{Patience: streamHedgeAfter}, &keylock.Locks[packstore.Name]{}, &sync.Map{}}
+	s := server{disk, peers, &rpc.Timing{Patience: streamHedgeAfter}, &keylock.Locks[packstore.Name]{}, &sync.Map{}, admit.NewRepairPace()}
 	peers.own = s
 	calls.Handle(methodPut, decoded(s.put))
 	calls.HandleInline(methodRoom, s.room)
@@ -205,6 +207,7 @@ func (s server) verify(ctx context.Context, at packstore.Location) error {
 type chunkReader func(ctx context.Context, at packstore.Location, first int64) (checksummed []byte, _ error)
 
 func (s server) readToCopy(ctx context.Context, at packstore.Location, first int64) ([]byte, error) {
+	admit.Yield(ctx)
 	checksummed, _, err := s.peers.readChunk(ctx, s.copyReads, at, first, int(min(chunkBlocks, at.Blocks()-first)))
 	return checksummed, err
 }
