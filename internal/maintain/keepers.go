@@ -51,6 +51,29 @@ func (c *copyCheck) strands(id cluster.ShardID) bool {
 	return stranded
 }
 
+// copyToMembers is the quick way for a new member's share. Each pack that it does not copy is then tried alone.
+func (w *Worker) copyToMembers(ctx context.Context, fixes []repair) {
+	lacked := map[cluster.NodeID][]*repair{}
+	for i, fix := range fixes {
+		for _, id := range fix.lacking {
+			if followsShard(fix.pack.Location) {
+				lacked[id] = append(lacked[id], &fixes[i])
+			}
+		}
+	}
+	for id, fixes := range lacked {
+		packs := make([]packstore.Location, len(fixes))
+		for i, fix := range fixes {
+			packs[i] = fix.pack.Location
+		}
+		for i, copied := range w.Disks.CopyAll(ctx, id, packs) {
+			if fix := fixes[i]; copied {
+				fix.sound, fix.lacking = append(fix.sound, id), slices.DeleteFunc(fix.lacking, func(other cluster.NodeID) bool { return other == id })
+			}
+		}
+	}
+}
+
 // takeOffShard prepares the usual two swaps, in which the shard departs as a node would. It does nothing if no other node can help.
 func (w *Worker) takeOffShard(ctx context.Context, fix *repair) {
 	if w.copyToSpares(ctx, fix, fix.sound); len(fix.added) > 0 || w.enough(fix.sound) {

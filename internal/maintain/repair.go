@@ -109,6 +109,7 @@ func (c *copyCheck) diagnose(at packstore.Location) (fix repair, short, feasible
 // repairAll returns how many of the repairs succeeded. Small packs mostly wait for calls, and large ones
 // mostly copy, so each kind has its own pool and neither holds up the other.
 func (r *repairer) repairAll(ctx context.Context, fixes []repair) int {
+	r.copyToMembers(ctx, fixes)
 	small, large := map[lineKey][]*repair{}, map[lineKey][]*repair{}
 	for i, fix := range fixes {
 		if fix.pack.Size < largeRepairBytes {

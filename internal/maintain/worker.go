@@ -28,6 +28,7 @@ type Disks interface {
 	Stat(ctx context.Context, id cluster.NodeID, names ...packstore.Name) ([]nodes.Copy, error)
 	DeleteOn(ctx context.Context, id cluster.NodeID, names ...packstore.Name) error
 	CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error
+	CopyAll(ctx context.Context, id cluster.NodeID, packs []packstore.Location) []bool
 	Spares(ctx context.Context, at packstore.Location, holders []cluster.NodeID) []cluster.NodeID
 	Usage(ctx context.Context, ids []cluster.NodeID) map[cluster.NodeID]cluster.DiskUsage
 	Shed(ctx context.Context, id cluster.NodeID, at packstore.Location) error

@@ -3,9 +3,9 @@ package nodes
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
@@ -22,6 +22,8 @@ const (
 	errandsPerCall, errandBytesPerCall = 256, 2 * chunkBytes
 	// A node may have errandCalls of each method in flight, which begin at least errandGap apart.
 	errandCalls, errandGap = 8, 10 * time.Millisecond
+	// CopyAll has bulkCalls in flight, and makes each as large as this.
+	bulkCalls, bulkPacksPerCall, bulkBytesPerCall = 4, 8 * gatheredPacks, 4 * chunkBytes
 )
 
 var errLeftOut = errors.New("the pack needs a call of its own")
@@ -94,7 +96,7 @@ func (c *Client) runErrands(key errandKey, errands []errand) {
 	var read gatherReply
 	var err error
 	if key.method == methodGather {
-		read, err = c.askToGather(ctx, key.addr, packs[:fitInOneCall(packs)])
+		read, err = c.askToGather(ctx, key.addr, packs[:fitIn(packs, gatheredPacks, chunkBytes)])
 	} else {
 		done, err = rpc.CallJSON[[]bool](ctx, c.detour, key.addr, key.method, packs)
 	}
@@ -112,8 +114,32 @@ func (c *Client) runErrands(key errandKey, errands []errand) {
 	}
 }
 
+// CopyAll is CopyTo for many small packs. It reports which the node now has, and says nothing of why it lacks the others.
+func (c *Client) CopyAll(ctx context.Context, id cluster.NodeID, packs []packstore.Location) []bool {
+	done := make([]bool, len(packs))
+	node, err := c.node(id)
+	if err != nil {
+		return done
+	}
+	var calls errgroup.Group
+	calls.SetLimit(bulkCalls)
+	for first, n := 0, 0; first < len(packs) && ctx.Err() == nil && c.calls.Alive(node.Addr); first += n {
+		n = max(fitIn(packs[first:], bulkPacksPerCall, bulkBytesPerCall), 1)
+		some, outcomes := packs[first:first+n], done[first:first+n]
+		calls.Go(func() error {
+			ctx, cancel := timeouts.WithStretched(ctx, callTimeout)
+			defer cancel()
+			reply, _ := rpc.CallJSON[[]bool](ctx, c.detour, node.Addr, methodCopyAll, some)
+			copy(outcomes, reply)
+			return nil
+		})
+	}
+	_ = calls.Wait() // None fails.
+	return done
+}
+
 func (s server) verifyAll(ctx context.Context, packs []packstore.Location) ([]bool, error) {
-	return doEach(packs, func(at packstore.Location) error { return s.verify(ctx, at) }), nil
+	return doEach(packs, nil, func(at packstore.Location) error { return s.verify(ctx, at) }), nil
 }
 
 func (s server) copyAll(ctx context.Context, packs []packstore.Location) ([]bool, error) {
@@ -122,20 +148,20 @@ func (s server) copyAll(ctx context.Context, packs []packstore.Location) ([]bool
 	}
 	lacking, _ := s.peers.Lacking(packs) // If it cannot tell, each is tried alone.
 	got := s.peers.Gather(ctx, lacking, func(packstore.Name) {})
-	if len(got) == len(packs) {
-		return slices.Repeat([]bool{true}, len(packs)), nil
-	}
 	readNothing := func(context.Context, packstore.Location, int64) ([]byte, error) { return nil, errLeftOut }
-	return doEach(packs, func(at packstore.Location) error { return s.copy(ctx, at, readNothing) }), nil
+	return doEach(packs, got, func(at packstore.Location) error { return s.copy(ctx, at, readNothing) }), nil
 }
 
-// doEach works on packs side by side, so that they share their waits for the disk.
-func doEach(packs []packstore.Location, do func(packstore.Location) error) []bool {
-	done := make([]bool, min(len(packs), errandsPerCall))
-	var working sync.WaitGroup
-	for i := range done {
-		working.Go(func() { done[i] = do(packs[i]) == nil })
+// doEach works on packs side by side, so that they share their waits for the disk. It passes over those that are done already.
+func doEach(packs []packstore.Location, already map[packstore.Name]bool, do func(packstore.Location) error) []bool {
+	done := make([]bool, len(packs))
+	var working errgroup.Group
+	working.SetLimit(errandsPerCall)
+	for i, at := range packs {
+		if done[i] = already[at.Name]; !done[i] {
+			working.Go(func() error { done[i] = do(at) == nil; return nil })
+		}
 	}
-	working.Wait()
+	_ = working.Wait() // None fails.
 	return done
 }

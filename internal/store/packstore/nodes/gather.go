@@ -123,7 +123,7 @@ func (g *gathering) askSources(ctx context.Context, bySource map[cluster.NodeID]
 	calls.SetLimit(smallGathered)
 	for len(bySource) > 0 && ctx.Err() == nil {
 		for source, left := range bySource {
-			n := fitInOneCall(left)
+			n := fitIn(left, gatheredPacks, chunkBytes)
 			bySource[source] = left[n:]
 			if n == len(left) {
 				delete(bySource, source)
@@ -149,8 +149,8 @@ func (g *gathering) stillLacking(packs []packstore.Location) (lacking []packstor
 	return lacking
 }
 
-func fitInOneCall(packs []packstore.Location) (n int) {
-	for bytes := int64(0); n < min(len(packs), gatheredPacks) && bytes+packs[n].Size <= chunkBytes; n++ {
+func fitIn(packs []packstore.Location, maxPacks int, maxBytes int64) (n int) {
+	for bytes := int64(0); n < min(len(packs), maxPacks) && bytes+packs[n].Size <= maxBytes; n++ {
 		bytes += packs[n].Size
 	}
 	return n
