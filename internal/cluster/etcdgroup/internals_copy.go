@@ -79,7 +79,9 @@ func clearCopies(dir string) error {
 
 // inspectCopy reads all of a copy from the leader. A start makes any bucket that is missing, but a copy must have them all.
 func inspectCopy(path string) (copied Progress, err error) {
-	err = withoutFaults(func() error { return copied.readDatabaseAt(path, append([]backend.Bucket{schema.Key}, schema.AllBuckets...)) })
+	err = withoutFaults(func() error {
+		return copied.readDatabaseAt(path, append([]backend.Bucket{schema.Key}, schema.AllBuckets...))
+	})
 	return copied, err
 }
 
