@@ -111,14 +111,18 @@ func (c *copyCheck) diagnose(at packstore.Location) (fix repair, short, feasible
 func (r *repairer) repairAll(ctx context.Context, fixes []repair) int {
 	r.copyToMembers(ctx, fixes)
 	small, large := map[lineKey][]*repair{}, map[lineKey][]*repair{}
+	var repaired atomic.Int64
 	for i, fix := range fixes {
-		if fix.pack.Size < largeRepairBytes {
+		switch isDone := followsShard(fix.pack.Location) && len(fix.lacking) == 0 && !fix.stranded; {
+		case isDone:
+			note(ctx, "repair", r.report(ctx, &fixes[i]))
+			repaired.Add(1)
+		case fix.pack.Size < largeRepairBytes:
 			small[fix.line] = append(small[fix.line], &fixes[i])
-		} else {
+		default:
 			large[fix.line] = append(large[fix.line], &fixes[i])
 		}
 	}
-	var repaired atomic.Int64
 	pool := func(byLine map[lineKey][]*repair, lines, packs int) {
 		inParallel(ctx, lines, slices.Collect(maps.Values(byLine)), func(ofLine []*repair) {
 			r.repairLine(ctx, ofLine, packs)

@@ -16,6 +16,8 @@ const (
 	// repairSteps may be under way while no client has waited for calmAfter, and otherwise one for each coresPerStep.
 	repairSteps, coresPerStep = 64, 4
 	calmAfter                 = time.Second
+	// Each of those few is followed by a rest, of restPerWork times its length and at least minRest. To send what it has read costs as much again.
+	restPerWork, minRest = 2, 10 * time.Millisecond
 )
 
 // RepairPace bounds the steps of repair by the clients' wait.
@@ -31,7 +33,7 @@ type RepairPace struct {
 func NewRepairPace() *RepairPace { return newRepairPace(cores.Count, Cores.Busy) }
 
 func newRepairPace(cores int, busy func() bool) *RepairPace {
-	steps := min(max(cores/coresPerStep, 1), repairSteps)
+	steps := min(max(cores/coresPerStep, 1), repairSteps/2)
 	return &RepairPace{places: semaphore.NewWeighted(repairSteps), heavy: int64(repairSteps / steps), busy: busy}
 }
 
@@ -47,7 +49,14 @@ func (p *RepairPace) Step(ctx context.Context, work func()) error {
 	if err := p.places.Acquire(ctx, places); err != nil {
 		return err
 	}
-	defer p.places.Release(places)
+	began := time.Now()
+	defer func() {
+		if places == 1 {
+			p.places.Release(1)
+		} else {
+			time.AfterFunc(max(restPerWork*time.Since(began), minRest), func() { p.places.Release(places) })
+		}
+	}()
 	work()
 	return nil
 }

@@ -23,6 +23,11 @@ func TestRepairKeepsToAFewStepsUntilNoClientHasWaitedForAWhile(t *testing.T) {
 			}
 			close(end)
 			synctest.Wait()
+			if rests := want < repairSteps; rests && begun.Load() != want {
+				t.Errorf("%s, a step began with no rest", when)
+			}
+			time.Sleep(repairSteps * minRest)
+			synctest.Wait()
 		}
 		expect("with no client", repairSteps)
 		busy.Store(true)

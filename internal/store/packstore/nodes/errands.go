@@ -123,9 +123,10 @@ func (c *Client) CopyAll(ctx context.Context, id cluster.NodeID, packs []packsto
 	}
 	var calls errgroup.Group
 	calls.SetLimit(bulkCalls)
-	for first, n := 0, 0; first < len(packs) && ctx.Err() == nil && c.calls.Alive(node.Addr); first += n {
-		n = max(fitIn(packs[first:], bulkPacksPerCall, bulkBytesPerCall), 1)
-		some, outcomes := packs[first:first+n], done[first:first+n]
+	for first := 0; first < len(packs) && ctx.Err() == nil && c.calls.Alive(node.Addr); {
+		end := first + max(fitIn(packs[first:], bulkPacksPerCall, bulkBytesPerCall), 1)
+		some, outcomes := packs[first:end], done[first:end]
+		first = end
 		calls.Go(func() error {
 			ctx, cancel := timeouts.WithStretched(ctx, callTimeout)
 			defer cancel()

@@ -21,6 +21,9 @@ import (
 // maxListCopies bounds one page of a listing, and the names in one call.
 const maxListCopies = 1 << 16
 
+// Only repair asks about minRepairNames at once.
+const minRepairNames = 1024
+
 // maxPackBytes is as much as 32 bits can number the blocks of.
 const maxPackBytes = packstore.BlockBytes << 32
 
@@ -171,7 +174,7 @@ func (s server) list(_ context.Context, body []byte) ([]byte, error) {
 	return message.Encode(copies.fields), nil
 }
 
-func (s server) stat(_ context.Context, req []byte) ([]byte, error) {
+func (s server) stat(ctx context.Context, req []byte) ([]byte, error) {
 	var names nameList
 	if err := message.Decode(req, names.fields); err != nil {
 		return nil, err
@@ -180,7 +183,15 @@ func (s server) stat(_ context.Context, req []byte) ([]byte, error) {
 		return nil, errRefilling
 	}
 	copies := make(copyList, 0, len(names))
-	err := s.disk.statAll(len(names), func(i int) packstore.Name { return names[i] }, func(_ int, c Copy) { copies = append(copies, c) })
+	var err error
+	look := func() {
+		err = s.disk.statAll(len(names), func(i int) packstore.Name { return names[i] }, func(_ int, c Copy) { copies = append(copies, c) })
+	}
+	if len(names) < minRepairNames {
+		look()
+	} else if err := s.pace.Step(ctx, look); err != nil {
+		return nil, err
+	}
 	return message.Encode(copies.fields), err
 }
 

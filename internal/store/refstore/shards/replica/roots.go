@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -17,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/tables"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/background"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/wait"
@@ -25,6 +27,8 @@ import (
 const (
 	// linesAtOnce bounds the lines whose packs a member has open, which may be in a bucket.
 	linesAtOnce = 64
+	// A follower with a backlog reads linesPerCoreSecond while its shard takes writes. That is about an eighth of its cores.
+	linesPerCoreSecond = 1000
 	// retryLineAfter is the rest of a line that could not be read. It holds up no other.
 	retryLineAfter = time.Second
 	// A query waits so long for the lines that were queued before it. Then it leaves those to its caller.
@@ -48,6 +52,7 @@ type lineReader struct {
 	*replica
 	db      *tables.DB
 	places  *semaphore.Weighted
+	pace    *rate.Limiter
 	running sync.WaitGroup
 	// busy has the keys of the lines that are being read, or rest after a failure.
 	busy sync.Map
@@ -62,6 +67,7 @@ type lineJob struct {
 // readLines works through the queue each time that it is woken, until ctx ends.
 func (r *replica) readLines(ctx context.Context, db *tables.DB) {
 	l := &lineReader{replica: r, db: db, places: semaphore.NewWeighted(linesAtOnce)}
+	l.pace = rate.NewLimiter(rate.Limit(linesPerCoreSecond*cores.Count), linesAtOnce)
 	defer l.running.Wait()
 	for {
 		select {
@@ -77,11 +83,13 @@ func (r *replica) readLines(ctx context.Context, db *tables.DB) {
 func (l *lineReader) startQueued(ctx context.Context) error {
 	var last *tables.Queued
 	var until uint64
+	var rev int64
 	for more := true; more; {
 		jobs := map[lineKey]*lineJob{}
 		more = false
+		isWritten := false
 		err := l.withTables(ctx, func(v snapshot, view *tables.View) error {
-			until = cmp.Or(until, view.Cursor.Step)
+			until, isWritten, rev = cmp.Or(until, view.Cursor.Step), rev != 0 && v.rev != rev, v.rev
 			for q := range view.Queue(last) {
 				if more = len(jobs) == queuePage; more || q.Step > until {
 					break
@@ -98,7 +106,11 @@ func (l *lineReader) startQueued(ctx context.Context) error {
 		if err != nil || l.db.IsFull() {
 			return err
 		}
+		givesWay := more && isWritten && l.etcd.LeaderID() != l.etcd.ID()
 		for key, job := range jobs {
+			if givesWay && l.pace.Wait(ctx) != nil {
+				return ctx.Err()
+			}
 			if err := l.places.Acquire(ctx, 1); err != nil {
 				return err
 			}
