@@ -293,11 +293,13 @@ func (i Internals) DelayCopies() (release func()) {
 	return database.RUnlock
 }
 
-// Succeeds is how a follower waits for its call to a quiet leader.
-var Succeeds = succeeds
-
-// Answers is that call.
-func (m *Member) Answers(ctx context.Context, addr string) bool { return m.answers(ctx, addr) }
+// StallLinks has each call to a quiet leader on this Host hold up its link, and so the pings too.
+func (h *Host) StallLinks(wait func()) {
+	h.server.HandleInline(methodGreet, func(context.Context, []byte) ([]byte, error) {
+		wait()
+		return nil, nil
+	})
+}
 
 // AppendUncommitted brings a stopped member's log level with a leader's, and has it end with the write of a key, which names
 // a sideload of the same name.

@@ -2,12 +2,11 @@ package etcdgroup
 
 import (
 	"context"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
-	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -16,15 +15,11 @@ import (
 //
 // Raft must be slow to replace a leader, as heartbeats wait behind its fsyncs, and it then waits a random time
 // more, lest two members stand at once. But a call needs no disk. So a follower that hears nothing calls its
-// leader, and if that is in vain it forgets the leader, and stands in its turn. Raft's pre-vote still decides:
-// a member that hears the leader refuses, so nothing happens unless a majority have found it gone.
-//
-// Time is counted in checks, so that a pause of this process is not blamed on the leader.
+// leader, and if package rpc then finds that one down, it forgets the leader, and stands in its turn. Raft's pre-vote still
+// decides: a member that hears the leader refuses, so nothing happens unless a majority have found it gone.
 const (
-	// A leader is called after quietChecks, which outlast a heartbeat, and has answerChecks to answer.
-	quietChecks, answerChecks = 4, 4
-	// It has usualLags more if all peers are late. An election would then only add to their work.
-	usualLags = 4
+	// A leader is called after quietChecks, which outlast a heartbeat.
+	quietChecks = 4
 	// Each member stands staggerChecks after the one before it, in case that one is down or behind.
 	staggerChecks = 2
 	// After campaignChecks a member leaves the election to Raft's own timer.
@@ -34,8 +29,8 @@ const (
 )
 
 // On full machines every leader is silent now and then, and its successor would be no quicker. So each queueingPerPatience
-// that replies queue for stretches both this detector and Raft's timer by their usual length. See journal/failover.md.
-const queueingPerPatience, maxPatience = 10 * time.Millisecond, 4
+// that replies queue for stretches both the wait for a silent one and Raft's timer by their usual length. See journal/slow-leaders.md.
+const queueingPerPatience, maxPatience = 4 * time.Millisecond, 4
 
 // A vote waits for two syncs, so on slow disks each election would be overtaken by the next. Each lagPerPatience does the same.
 const lagPerPatience = 100 * time.Millisecond
@@ -54,7 +49,7 @@ func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
 		if e.sender.answered.Swap(false) || leader == raft.None || e.leads() {
 			quiet = 0
 		}
-		if quiet >= (quietChecks+answerChecks)*m.patience()-answerChecks {
+		if quiet >= quietChecks {
 			quiet = 0
 			if m.isGone(ctx, e, leader) {
 				suspicions.Inc()
@@ -64,32 +59,18 @@ func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
 	}
 }
 
-// isGone reports whether a leader neither answers a call nor is heard from meanwhile.
+// isGone calls a leader, and reports whether that turns out to be down before it answers or is heard from.
 func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
-	members := e.members()
-	i := slices.IndexFunc(members, func(member MemberInfo) bool { return member.ID == leader })
-	return i >= 0 && !m.answers(ctx, members[i].Addr) && ctx.Err() == nil && !e.sender.answered.Load() && e.Lead() == leader
-}
-
-// answers calls a node, and reports whether it replies in time.
-func (m *Member) answers(ctx context.Context, addr string) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcome := make(chan error, 1)
-	go func() {
-		_, err := rpc.CallJSON[Report](ctx, m.host.client, addr, methodReport, m.group)
-		outcome <- err
-	}()
-	return succeeds(outcome, m.host.client.UsualLag())
-}
-
-// succeeds reports whether a call ends well in time, given how late calls usually are.
-func succeeds(outcome <-chan error, usualLag time.Duration) bool {
-	for range answerChecks + min(usualLags*usualLag, timeouts.Election)/timeouts.LeaderCheck {
-		select {
-		case err := <-outcome:
-			return err == nil
-		case <-time.After(timeouts.LeaderCheck):
+	addr, isMember := e.public.AddrOf(leader)
+	if !isMember {
+		return false
+	}
+	var ended atomic.Bool
+	m.host.client.Start(addr, methodGreet, nil, func([]byte, error) { ended.Store(true) })
+	for wait.For(ctx, timeouts.LeaderCheck) && !e.sender.answered.Load() && e.Lead() == leader {
+		hasEnded := ended.Load()
+		if isDown := !m.host.client.AliveWithin(addr, time.Duration(m.patience())*timeouts.Silence); isDown || hasEnded {
+			return isDown
 		}
 	}
 	return false

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,6 +35,18 @@ func TestABusyFollowerWaitsLongerForItsLeaderButNotForEver(t *testing.T) {
 		}
 		if ticks < least || ticks > 2*least {
 			t.Errorf("with a patience of %d it stood after %d ticks", patience, ticks)
+		}
+	}
+}
+
+// Package rpc tests that a peer has as long as AliveWithin is given, and longer while replies queue.
+func TestALeaderHasLongerToAnswerTheLaterEveryPeerIs(t *testing.T) {
+	const ms = time.Millisecond
+	for strain, want := range map[timeouts.Strain]int{
+		{Queueing: ms}: 1, {Queueing: 5 * ms}: 2, {Queueing: 10 * ms}: 3, {MachineLag: 150 * ms}: 2, {Queueing: time.Hour}: maxPatience,
+	} {
+		if got := patienceUnder(strain); got != want {
+			t.Errorf("under %+v the patience is %d, want %d", strain, got, want)
 		}
 	}
 }
