@@ -54,6 +54,10 @@ type Client struct {
 	machineLag queueing
 	// slack is added to the wait before a ping, and to the wait for its answer.
 	slack atomic.Int64
+	// linger is how long a link waits before it writes.
+	linger atomic.Int64
+	// slowPeers counts those that are Slow.
+	slowPeers atomic.Int64
 	// own is the judgement of this node.
 	own record
 }

@@ -49,7 +49,8 @@ const (
 	// the next, over about smoothedRounds. Otherwise every busy machine would be avoided in its turn.
 	standOutFactor, smoothedRounds = 2, 24
 	// probeEvery is how often a slow peer is pinged for want of calls. It must be often enough to meet a few
-	// lost packets in a probation. But every node pings it, so they wait probeGapPerPeer for each that they know.
+	// lost packets in a probation. But every node pings it, so they wait probeGapPerPeer for each that they know,
+	// and longer if many are slow.
 	probeEvery, probeGapPerPeer = 25 * time.Millisecond, time.Millisecond
 )
 
@@ -98,7 +99,7 @@ func (c *Client) verdict(addr string, holds func(*record) bool) bool {
 	c.mu.RLock()
 	peers := len(c.peers)
 	c.mu.RUnlock()
-	p.probe(max(probeEvery, time.Duration(peers)*probeGapPerPeer))
+	p.probe(max(probeEvery, time.Duration(int64(peers)*max(1, c.slowPeers.Load()/minSlow))*probeGapPerPeer))
 	return true
 }
 
@@ -180,6 +181,11 @@ func (c *Client) endRound(now time.Duration) {
 		c.queueing.add(min(medianOf(excesses).waited, maxQueueing), now)
 		c.machineLag.add(min(median.reported, maxMachineLag), now)
 	}
+	linger := int64(lingerUnder(c.queueing.at(now)))
+	c.linger.Store(linger)
+	if c.local != nil {
+		c.local.linger.Store(linger)
+	}
 	usual := c.usualLag.Load()
 	if usual == nil {
 		return
@@ -202,6 +208,7 @@ func (c *Client) endRound(now time.Duration) {
 	for i, o := range outliers {
 		o.health.setSlow(i < slow, o.addr, *usual)
 	}
+	c.slowPeers.Store(int64(slow))
 	slowPeers.Set(float64(slow))
 
 	if c.local != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,12 @@ const (
 	// keepAliveAfter is how long a connection is silent before TCP probes it. That is often enough for a NAT,
 	// and seldom enough for thousands of idle connections.
 	keepAliveAfter = time.Minute
+	// While replies queue for lingerFrom or more, a link lets frames gather for a part of that before it writes. A packet then
+	// costs more than a short wait does. lingerFrom is above what lingering alone causes, so it ends when the load does.
+	// See journal/cheaper-messages.md.
+	lingerFrom, queueingPerLinger, maxLinger = 6 * time.Millisecond, 8, 2 * time.Millisecond
+	// A link that has been quiet for quietAfter does not linger, since no other frame is likely to come.
+	quietAfter = 25 * time.Millisecond
 )
 
 // buffers holds write buffers, so that an idle connection needs none.
@@ -31,6 +38,8 @@ type link struct {
 	loss   lossMeter
 	// peer is set before the first frame.
 	peer *process
+	// linger is the node's, and holds a time.Duration.
+	linger *atomic.Int64
 
 	wake chan struct{}
 	dead context.Context
@@ -43,13 +52,13 @@ type link struct {
 
 // newLink shakes hands over conn, as tls.Client or tls.Server. Until that is done, it goes through metered, which wraps conn or is conn.
 func newLink(
-	ctx context.Context, conn, metered net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+	ctx context.Context, conn, metered net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, linger *atomic.Int64,
 ) (*link, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlivePeriod(keepAliveAfter) // If it fails, the default stays.
 	}
 	s := &socket{Conn: metered}
-	l := &link{socket: s, tls: side(s, config), wake: make(chan struct{}, 1)}
+	l := &link{socket: s, tls: side(s, config), linger: linger, wake: make(chan struct{}, 1)}
 	if err := l.tls.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, err
@@ -123,12 +132,22 @@ func (l *link) receive(creds *Credentials) (frame, error) {
 	return f, creds.hear(l.peer, f.count)
 }
 
+func lingerUnder(queueing time.Duration) time.Duration {
+	if queueing < lingerFrom {
+		return 0
+	}
+	return min(queueing/queueingPerLinger, maxLinger)
+}
+
 func (l *link) writeQueued() {
-	for {
+	for wrote := (time.Time{}); ; wrote = time.Now() {
 		select {
 		case <-l.wake:
 		case <-l.dead.Done():
 			return
+		}
+		if linger := time.Duration(l.linger.Load()); linger > 0 && time.Since(wrote) < quietAfter && !l.hasPlenty() {
+			time.Sleep(linger)
 		}
 		l.mu.Lock()
 		batch := l.queue
@@ -151,6 +170,13 @@ func (l *link) writeQueued() {
 		*batch = (*batch)[:0]
 		buffers.Put(batch)
 	}
+}
+
+// hasPlenty reports whether so much is queued that to wait would only slow it down.
+func (l *link) hasPlenty() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(*l.queue) >= writeBytes
 }
 
 // socket sits under TLS, which left to itself makes a system call for every 16 KiB record that it writes.

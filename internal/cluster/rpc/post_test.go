@@ -46,6 +46,21 @@ func TestAProcessWhoseMemoryIsTakenBackPostsNothingToAWitness(t *testing.T) {
 	}
 }
 
+func TestTheAnswersOfASupersededProcessAreDropped(t *testing.T) {
+	port, leader := rpctest.NewPort(t), startCounted(t, rpctest.NewPort(t))
+	leader.server.Receive("ack", func([]byte, rpc.Origin) { t.Error("an acknowledgement has come") })
+	first := startCounted(t, port)
+	first.server.Receive("append", func(_ []byte, from rpc.Origin) {
+		if err := startCounted(t, port).ask(t, leader); err != nil {
+			t.Error(err)
+		}
+		from.Post("ack", nil)
+	})
+	if leader.Deliver(t.Context(), first.addr, "append", nil) == nil {
+		t.Error("the first process was heard after the second")
+	}
+}
+
 func TestThePostsOfASupersededProcessAreDropped(t *testing.T) {
 	port, peer := rpctest.NewPort(t), startCounted(t, rpctest.NewPort(t))
 	peer.server.Receive("vote", func([]byte, rpc.Origin) { t.Error("a vote has come") })

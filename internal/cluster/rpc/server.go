@@ -36,6 +36,8 @@ type Server struct {
 	divert    atomic.Pointer[func(*tls.Conn)]
 	stranger  atomic.Pointer[visit]
 	machine   machineLag
+	// linger is set by the node's Client.
+	linger atomic.Int64
 
 	handshakes *lobby.Lobby
 
@@ -173,7 +175,7 @@ func (s *Server) enter() bool {
 func (s *Server) serveConn(seat *lobby.Seat) {
 	conn := seat.Conn
 	ctx, cancel := context.WithTimeout(s.open, handshakeTimeout)
-	l, err := newLink(ctx, conn, seat.Metered(), tls.Server, s.config)
+	l, err := newLink(ctx, conn, seat.Metered(), tls.Server, s.config, &s.linger)
 	cancel()
 	s.handshakes.Leave(conn)
 	if err != nil {
