@@ -138,6 +138,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 - [sharing-catalog-changes](sharing-catalog-changes.md): Joins, uploads and checks share one change of the catalog.
 - [catalog-at-scale](catalog-at-scale.md): One catalog for a thousand nodes.
+- [cheaper-messages](cheaper-messages.md): Raft on the links of calls, a spare follower, and frames that wait for each other.
 - [calls-between-nodes](calls-between-nodes.md): Why calls between nodes do not use gRPC.
 - [messages](messages.md): Messages that can gain a field during a rolling upgrade.
 - [who-calls-whom](who-calls-whom.md): A full mesh of connections, and not relays.
@@ -147,6 +148,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [counting-zones](counting-zones.md): Why a dead zone still counts, and keeps its members.
 - [one-founder](one-founder.md): Why a cluster of one founder refuses joins.
 - [healthy](healthy.md): What "healthy" and "ready" mean.
+- [slow-leaders](slow-leaders.md): Replacing a leader that is starved, and keeping one that is busy.
 - [slow-machines](slow-machines.md): One judgement of a peer's health, for machines that are slow and not dead.
 
 ## Features around Git

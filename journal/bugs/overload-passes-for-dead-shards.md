@@ -8,4 +8,6 @@
 - **Cost.** Under such strain, a request may wait 24 s for a shard whose members answer, where it waited 4. The first refusal comes after up to 9 s, and not 1.5.
 - **Tests.** `TestAShardThatAnswersTooLateOnFullCoresIsOverloadedUnlessItIsDead`, `TestAPushIsToldOfAnOverloadedShardAndNotToFetchFirst`,
   `TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot`, `TestUnderStrainASlowQueueHasNotStalled`, `TestUnderStrainALongerPauseIsWaitedOutAndOverloadStillRefused` and `TestSlowDisksAreStrainOnlyIfMostPeersHaveThem`.
-- **Still open.** That cost breaks the promise of 4 s, and a shard that has fallen silent gets up to 9. The marked test is `TestACallGivesUpOnASilentShardAfterFourSeconds`.
+- **Still open.** That cost breaks the promise of 4 s, for a shard whose members answer.
+- **A silent shard** used to get up to 9 s, since the silence that counts as dead stretched too. That now stretches only to 3.2 s. The longer wait protected no one,
+  as a link that is silent for 4 s is dropped, and its peer is then down. The test is `TestACallGivesUpOnASilentShardAfterFourSeconds`.
