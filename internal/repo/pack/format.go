@@ -116,8 +116,11 @@ func parseOffset(b []byte) int64 { return int64(be.Uint16(b))<<32 | int64(be.Uin
 // Root is the object that a position exists for: a commit or a tag, or the tree or blob that a ref
 // points straight at.
 type Root struct {
-	ID       object.ID
-	Type     object.Type
+	ID   object.ID
+	Type object.Type
+	// Complete promises that the position holds all that the commit's tree adds to its parents' trees, and
+	// nothing else besides the commit.
+	Complete bool
 	Position line.Position
 	// Parents are a commit's parents, or a tag's target if that is a commit or tag.
 	Parents []object.ID
@@ -129,9 +132,6 @@ type Root struct {
 	Needs, Covers line.Frontier
 	// Landed holds the pushed commits that the merge queue turned into this one.
 	Landed []object.ID
-	// Complete promises that the position holds all that the commit's tree adds to its parents' trees, and
-	// nothing else besides the commit.
-	Complete bool
 }
 
 func (r Root) encodeNote(f object.Format, w *wire.Writer) {

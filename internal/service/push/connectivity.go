@@ -91,7 +91,7 @@ func (ch *checker) checkConnectivity(ctx context.Context, root *node) (_ []*addi
 
 func (ch *checker) commit(ctx context.Context, root *node) error {
 	for _, id := range root.Parents {
-		if err := expectType(id, ch.nodes[id].Type, object.TypeCommit); err != nil {
+		if err := expectType(id, ch.nodes.get(id).Type, object.TypeCommit); err != nil {
 			return err
 		}
 	}
@@ -110,7 +110,7 @@ func (ch *checker) annotatedTag(ctx context.Context, root *node) error {
 		return err
 	}
 	if len(root.Parents) > 0 {
-		return expectType(tag.Target, ch.nodes[tag.Target].Type, tag.Type)
+		return expectType(tag.Target, ch.nodes.get(tag.Target).Type, tag.Type)
 	}
 	return ch.object(ctx, tag.Target, tag.Type, nil, place{})
 }

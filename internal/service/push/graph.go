@@ -18,7 +18,7 @@ const maxParents = 256
 // A plan keeps about so much memory for a root, for each of its parents, and for each mark of its frontiers. The first
 // figure allows for usualParents and usualMarks.
 const (
-	nodeBytes, parentBytes, markBytes = 504, 88, 48
+	nodeBytes, parentBytes, markBytes = 432, 88, 48
 	usualParents, usualMarks          = 2, 4
 )
 
@@ -38,7 +38,7 @@ type node struct {
 // graph is the roots from the new tip down to those that are already stored.
 type graph struct {
 	*stored
-	nodes map[object.ID]*node
+	nodes nodeSet
 	// heldBytes is the memory that has been held for the graph and its plan, beyond the pack's planningBytes.
 	heldBytes int
 	// lenders holds the answers of hasRef.
@@ -46,7 +46,7 @@ type graph struct {
 }
 
 func newGraph(s *stored) *graph {
-	return &graph{stored: s, nodes: map[object.ID]*node{}, lenders: map[line.ID]bool{}}
+	return &graph{stored: s, lenders: map[line.ID]bool{}}
 }
 
 // charge holds memory until the graph is reset. It is for whatever a client can make larger than is usual.
@@ -64,7 +64,7 @@ func (g *graph) charge(ctx context.Context, bytes int) error {
 // reset empties the graph, and releases its memory.
 func (g *graph) reset(ctx context.Context) {
 	budget.Release(ctx, g.heldBytes)
-	g.nodes, g.heldBytes = map[object.ID]*node{}, 0
+	g.nodes, g.heldBytes = nodeSet{}, 0
 }
 
 // unusualBytes is the memory that a root takes beyond nodeBytes.
@@ -89,11 +89,13 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 	var stack []frame
 	var retired []pack.Root
 	enter := func(id object.ID) error {
-		if g.nodes[id] != nil {
+		if g.nodes.get(id) != nil {
 			return nil
 		}
 		n, sent, err := g.load(ctx, id)
-		g.nodes[id] = n
+		if n != nil {
+			g.nodes.add(n)
+		}
 		if sent {
 			stack = append(stack, frame{node: n})
 		}
@@ -115,7 +117,7 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 	if err == nil && !g.push.vouchesForLandings() {
 		err = RefuseUnvouched(ctx, g.reader, retired)
 	}
-	return g.nodes[id], err
+	return g.nodes.get(id), err
 }
 
 // load reads a root from the pack, and reports true, or else from a line. A salvage takes one that rests on a lost pack
@@ -210,7 +212,7 @@ func malformed(t object.Type, id object.ID, fault error) error {
 func (g *graph) recognise(ctx context.Context, n *node) error {
 	var covered line.Frontier
 	for _, id := range n.Parents {
-		parent := g.nodes[id]
+		parent := g.nodes.get(id)
 		if parent.on == nil {
 			return nil
 		}
@@ -241,7 +243,7 @@ func (g *graph) isFastForward(ctx context.Context, tip *node, current *refdb.Rec
 		case seen[n]:
 		case n.on == nil:
 			for _, id := range n.Parents {
-				stack = append(stack, g.nodes[id])
+				stack = append(stack, g.nodes.get(id))
 			}
 		case n.on.ID != current.Line.ID: // the ref's own line holds only ancestors of its tip
 			elsewhere = append(elsewhere, objectdb.Root{Root: n.Root, Line: n.on})

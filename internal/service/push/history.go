@@ -72,7 +72,7 @@ func (h *history) walk(ctx context.Context, m move) error {
 		}
 		added := rules.Added{ID: n.ID, Type: n.Type, Tree: n.Tree, Landed: len(n.Landed) > 0}
 		for _, id := range n.Parents {
-			added.ParentTrees = append(added.ParentTrees, h.nodes[id].Tree)
+			added.ParentTrees = append(added.ParentTrees, h.nodes.get(id).Tree)
 		}
 		u.Added, isLinear = append(u.Added, added), isLinear && len(n.Parents) <= 1
 		return h.charge(ctx, addedBytes+object.MaxIDBytes*len(n.Parents))

@@ -259,7 +259,7 @@ func (pl *plan) order(ctx context.Context, tip *node) error {
 func (pl *plan) append(n *node, at, entered line.Position, isTip bool) {
 	n.Covers = nil
 	for _, id := range n.Parents {
-		n.Covers = n.Covers.Join(pl.nodes[id].Covers)
+		n.Covers = n.Covers.Join(pl.nodes.get(id).Covers)
 	}
 	if isTip {
 		n.Covers = n.Covers.Join(pl.line.Covers())

@@ -65,7 +65,7 @@ func (pl *plan) prefetch(ctx context.Context) (next func() deltas, stop func()) 
 
 func (pl *plan) parentTrees(root *node) (trees []object.ID) {
 	for _, id := range root.Parents {
-		if tree := pl.nodes[id].Tree; !slices.Contains(trees, tree) {
+		if tree := pl.nodes.get(id).Tree; !slices.Contains(trees, tree) {
 			trees = append(trees, tree)
 		}
 	}
