@@ -35,6 +35,9 @@ func (r *Repo) CheckIDs(ids ...object.ID) error {
 // SettleFormat gives the repository a format, unless it has one.
 func (r *Repo) SettleFormat(f object.Format) {
 	if r.FormatUnsettled {
-		r.ObjectFormat, r.FormatUnsettled = f, false
+		r.ObjectFormat, r.FormatUnsettled, r.SHA256Proposed = f, false, false
 	}
 }
+
+// ProposeSHA256 does nothing to a repository that has a format.
+func (r *Repo) ProposeSHA256() { r.SHA256Proposed = r.FormatUnsettled }

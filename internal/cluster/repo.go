@@ -20,6 +20,8 @@ type Repo struct {
 	// ObjectFormat never changes, except while FormatUnsettled says that the first push is to choose it.
 	ObjectFormat    object.Format `json:"object_format,omitzero"`
 	FormatUnsettled bool          `json:"format_unsettled,omitempty"`
+	// SHA256Proposed stops pushes of SHA-1 while the format is unsettled, so that a push of SHA-256 can see whether there has been one.
+	SHA256Proposed bool `json:"sha256_proposed,omitempty"`
 	// Trunk is the full name of the ref that HEAD points to.
 	Trunk string `json:"trunk"`
 	// TrunkUnsettled says that no one has chosen trunk yet, so that a push may (trunk.go).

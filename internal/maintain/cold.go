@@ -59,11 +59,12 @@ func (w *Worker) compress(
 	reader := store.NewReaderThrough(repo, packstore.Sequential(store.Packs))
 	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
 	return w.ObjectDB.Rewrite(ctx, rewrite, to, func(out io.Writer) (err error) {
-		c := compressor{line: reader.Open(r.Line), out: pack.NewWriter(r.Tip.Format(), out, k.After, w.ScratchDir)}
-		defer c.out.Discard()
+		c := compressor{line: reader.Open(r.Line)}
 		if c.from, err = c.line.Pack(ctx, c.line.PackAt(k.Last)); err != nil {
 			return err
 		}
+		c.out = pack.NewWriter(c.from.Format(), out, k.After, w.ScratchDir)
+		defer c.out.Discard()
 		return c.run(ctx, k)
 	})
 }

@@ -211,7 +211,8 @@ func TestAnswersMatchGitsOwnServerPacketByPacket(t *testing.T) {
 	for _, scheme := range schemes {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
-			w := &wire{t: t, servers: s, remotes: s.create(t, "packets-"+scheme, scheme), author: gittest.New(t), ids: map[string]string{}}
+			remotes := s.create(t, "packets-"+scheme, scheme, "--object-format=sha1") // Git's own has one from the start.
+			w := &wire{t: t, servers: s, remotes: remotes, author: gittest.New(t), ids: map[string]string{}}
 			w.advertisements()
 			w.compare("git-upload-pack", "version=2", conversation{name: "an unborn HEAD", request: "command=ls-refs|0001|symrefs|unborn|0000"})
 			w.fill()

@@ -169,8 +169,8 @@ type remote struct {
 }
 
 // create makes an empty repository on each server, and returns Coppice's first.
-func (s *servers) create(t *testing.T, repo, scheme string) [2]*remote {
-	must(s.cluster.Coppice("repo", "create", repo))
+func (s *servers) create(t *testing.T, repo, scheme string, flags ...string) [2]*remote {
+	must(s.cluster.Coppice(append([]string{"repo", "create", repo}, flags...)...))
 	path := filepath.Join(s.root, repo+".git")
 	run(t, ".", s.git, "init", "--quiet", "--bare", "--initial-branch=main", path)
 	for _, setting := range []string{"uploadpack.allowFilter", "uploadpack.allowAnySHA1InWant", "receive.advertisePushOptions"} {

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 
@@ -24,7 +25,7 @@ type Writer struct {
 	blobsHeld, structure      backlog
 	maxHeldBlobBytes          int64
 	positionRows              []byte
-	// notes follow olderNotes. failure is why some could not be moved there.
+	// notes follow olderNotes. failure is why some could not be moved there, or an entry could not be stored.
 	notes      wire.Writer
 	olderNotes backlog
 	failure    error
@@ -75,6 +76,9 @@ func (w *Writer) position() line.Position { return w.after + line.Position(w.pos
 
 // StartEntry begins the next entry. The Writer works out its Position, Number, Offset and End.
 func (w *Writer) StartEntry(e Entry) {
+	if e.ID.Format() != w.ids && w.failure == nil {
+		w.failure = fmt.Errorf("%s cannot be stored in a pack of %v", e.ID, w.ids)
+	}
 	index := &w.structureIndex
 	e.Position, e.Offset = w.position(), w.dataBytes-w.blobBytes
 	w.inBlob = e.Type == object.TypeBlob

@@ -37,6 +37,9 @@ func (r *Record) objectFormat() object.Format {
 	if r.Kind == Landing {
 		return object.FormatOf(r.Landed...)
 	}
+	if r.Line != nil {
+		return object.FormatOf(r.Tip, r.Line.Snapshot.Tip)
+	}
 	return r.Tip.Format()
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // HeadBytes is the part of a stored record that a listing needs, if its two ids are SHA-1 or zero. Any other needs maxHeadBytes.
@@ -20,10 +19,14 @@ func (db *DB) HeadBytes(repo cluster.RepoID) int {
 	return maxHeadBytes
 }
 
-// AnyTip returns the tip of one of a repository's refs, or zero if it has none.
+// AnyTip returns the tip of one of a repository's refs or pins, or zero if it has none.
 func (db *DB) AnyTip(ctx context.Context, repo cluster.RepoID) (object.ID, error) {
-	for tip, err := range db.List(ctx, refstore.Range{Repo: repo, Limit: 1}) {
-		return tip.ID, err
+	for r, err := range db.Scan(ctx, repo) {
+		if err != nil {
+			return object.ID{}, err
+		} else if !r.Tip.IsZero() {
+			return r.Tip, nil
+		}
 	}
 	return object.ID{}, nil
 }

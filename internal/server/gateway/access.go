@@ -191,9 +191,6 @@ func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access au
 	if mayBeNew && g.Catalog.CatchUp(ctx) != nil {
 		return errMayBeNew("repository")
 	}
-	if !mayBeNew {
-		g.hearOfFormat(ctx, known)
-	}
 	state, err := g.enforcedState(ctx)
 	if err != nil {
 		return errBehind

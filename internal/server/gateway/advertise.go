@@ -22,8 +22,9 @@ var (
 		"push-options",
 	}
 	pushCapabilities = byFormat(ownPushCapabilities)
-	// SHA-1 comes first, for the clients that know no other.
-	firstPushCapabilities = withFormat(ownPushCapabilities, object.SHA1, object.SHA256)
+	// SHA-1 comes first, for the clients that know no other. Git finds a capability after any blank. The tab makes it an unknown
+	// one for go-git, which refuses a second format.
+	firstPushCapabilities = append(withFormat(ownPushCapabilities, object.SHA1), "\t"+protocol.FormatCapability(object.SHA256))
 	// Server options are ignored, as they are by Git's own server.
 	fetchCapabilitiesV2 = byFormat(protocol.Capabilities{"ls-refs=unborn", fetch.CapabilityV2, "server-option"})
 
@@ -36,6 +37,9 @@ func (g *Gateway) advertise(ctx context.Context, x *exchange, service string, ve
 	w := protocol.NewWriter(&x.out)
 	if service == serviceFetch && version == 2 {
 		if err := x.permits.enterNode(ctx); err != nil { // It needs no permit, but what follows does, and is not shed.
+			return err
+		}
+		if err := g.hearOfFormat(ctx, x.Call); err != nil {
 			return err
 		}
 		protocol.WriteCapabilities(w, fetchCapabilitiesV2[x.Repo.ObjectFormat])

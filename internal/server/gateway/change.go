@@ -79,6 +79,7 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 	if byRule && g.TryCatchUp(ctx) && g.Catalog.State().Repos.Get(c.Repo.Name) != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
+	g.noteSHA1(ctx, c, []push.Result{result})
 	if c.Repo.TrunkUnsettled && ch.renamed == nil {
 		g.settleTrunk(ctx, c, []push.Result{result})
 	}

@@ -14,16 +14,17 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// A repository has one object format. Unless it was created with one, the catalog takes that of the first push, before the push
-// stores anything. The ways in refuse ids of the other format, so all the code behind them may read the format from any id.
+// A repository has one object format. The ways in refuse ids of the other, so the code behind them may read the format from any id.
+//
+// Unless it was created with one, its first push chooses. A push of SHA-1 needs no catalog group, which is told afterwards.
+// A push of SHA-256 must therefore fence such pushes out. It proposes its format in the catalog, and has the shards refuse the
+// swaps of older catalogs. Only if there is then no ref does it settle on SHA-256, and store anything.
+//
+// A recovery of the catalog group may undo the choice. The refs then tell it again.
 
 // withFormat adds to a service's capabilities those that all have, in both versions of the protocol.
-func withFormat(own protocol.Capabilities, formats ...object.Format) protocol.Capabilities {
-	all := slices.Clone(own)
-	for _, f := range formats {
-		all = append(all, protocol.FormatCapability(f))
-	}
-	return slices.Clip(append(all, "agent=coppice"))
+func withFormat(own protocol.Capabilities, f object.Format) protocol.Capabilities {
+	return slices.Concat(own, []string{protocol.FormatCapability(f), "agent=coppice"})
 }
 
 // byFormat is withFormat for each format.
@@ -39,48 +40,58 @@ func refuseFormat(repo *cluster.Repo, err error) error {
 	return Problemf(http.StatusBadRequest, "%v; clone the repository, or begin with `git init --object-format=%v`", err, repo.ObjectFormat)
 }
 
-// hearOfFormat catches up if a repository seems to have no format yet, since its first push may have come through another node.
-// If the catalog group is away, a client may be told the wrong format. It then fails, since it can read no id.
-func (g *Gateway) hearOfFormat(ctx context.Context, repo *cluster.Repo) {
-	if repo.FormatUnsettled && !g.Catalog.IsAway(ctx) {
-		g.TryCatchUp(ctx)
+// hearOfFormat is for an answer that names the format and asks no shard. The first push may have come through another node.
+// If the catalog group is away, a client may be told the wrong format. Its next request is then refused.
+func (g *Gateway) hearOfFormat(ctx context.Context, c *Call) error {
+	if !c.Repo.FormatUnsettled || g.Catalog.IsAway(ctx) || !g.TryCatchUp(ctx) {
+		return nil
 	}
+	_, err := g.Renew(ctx, c)
+	return err
 }
 
-// settleFormat gives a repository that has no format that of its refs, or else that of the id, unless that is zero.
-// It has refs only if a recovery of the catalog group has undone the choice.
+// settleFormat comes before a repository that has no format is listed, or is given a first id. A SHA-1 seldom has to wait for it.
 func (g *Gateway) settleFormat(ctx context.Context, c *Call, first object.ID) error {
-	if !c.Repo.FormatUnsettled {
+	isWide, mayBeUndone := first.Format() == object.SHA256, c.Repo.ID <= g.Catalog.State().RecoveredRepos
+	isFenced := c.Repo.SHA256Proposed && !first.IsZero()
+	if mustSettle := isWide || mayBeUndone || isFenced; !c.Repo.FormatUnsettled || !mustSettle {
 		return nil
 	}
 	var tip object.ID
 	var err error
-	if c.Repo.ID <= g.Catalog.State().RecoveredRepos {
+	if isWide {
+		err = g.enforceFormat(ctx, c, (*cluster.Repo).ProposeSHA256)
+	}
+	if err == nil && (isWide || mayBeUndone) {
 		tip, err = g.RefDB.AnyTip(ctx, c.Repo.ID)
 	}
-	if err != nil || tip.IsZero() && first.IsZero() {
-		return err
+	if err == nil && cmp.Or(tip, first) != (object.ID{}) {
+		err = g.enforceFormat(ctx, c, func(repo *cluster.Repo) { repo.SettleFormat(object.FormatOf(tip, first)) })
 	}
+	if _, refusal := g.Renew(ctx, c); refusal != nil || err == nil {
+		return refusal
+	}
+	return Problemf(http.StatusServiceUnavailable, "the repository's object format could not be chosen, and no ref was changed: %v; "+
+		"that needs the catalog group and every shard, so try again shortly", err)
+}
+
+// enforceFormat is editFormat, and returns once every shard refuses the swaps of nodes that have not heard of the edit.
+func (g *Gateway) enforceFormat(ctx context.Context, c *Call, edit func(*cluster.Repo)) error {
 	ctx, cancel := timeouts.WithStretched(ctx, timeouts.CatalogChange)
 	defer cancel()
-	err = g.Catalog.Update(catalog.OnBehalfOf(ctx, c.Who.Issue()), func(state *cluster.State) error {
+	if err := g.editFormat(ctx, c, edit); err != nil {
+		return err
+	}
+	return g.RefDB.Enforce(ctx, g.Catalog.State().Revision)
+}
+
+func (g *Gateway) editFormat(ctx context.Context, c *Call, edit func(*cluster.Repo)) error {
+	return g.Catalog.Update(catalog.OnBehalfOf(ctx, c.Who.Issue()), func(state *cluster.State) error {
 		if repo := state.RepoByID(c.Repo.ID); repo.Served() {
-			repo.SettleFormat(object.FormatOf(tip, first))
+			edit(repo)
 		}
 		return nil
 	})
-	if refusal := c.stands(); refusal != nil {
-		return refusal
-	}
-	state := g.Catalog.State()
-	if err := c.KeepsName(state); err != nil {
-		return err
-	}
-	if c.Repo = state.Repos.Get(c.Repo.Name); c.Repo.FormatUnsettled {
-		return Problemf(http.StatusServiceUnavailable, "the first push to a repository must record its object format, and "+
-			"no ref was changed, because that failed: %v; try again shortly", err)
-	}
-	return nil
 }
 
 // settleByPush is settleFormat for the updates that have yet to be refused. It refuses those that a rival has beaten.
@@ -93,8 +104,21 @@ func (g *Gateway) settleByPush(ctx context.Context, c *Call, updates []protocol.
 		first = cmp.Or(first, updates[i].New)
 	}
 	err := g.settleFormat(ctx, c, first)
+	repo := *c.Repo
+	repo.SettleFormat(first.Format())
 	for _, i := range unrefused(results) {
-		results[i].Err = c.Repo.CheckIDs(updates[i].Old, updates[i].New)
+		results[i].Err = repo.CheckIDs(updates[i].Old, updates[i].New)
 	}
 	return err
+}
+
+// noteSHA1 follows a push to a repository that has no format. The push stands whatever happens here, and a later one tries again.
+func (g *Gateway) noteSHA1(ctx context.Context, c *Call, results []push.Result) {
+	isStored := func(r push.Result) bool { return r.Err == nil && !r.New.IsZero() }
+	if !c.Repo.FormatUnsettled || !slices.ContainsFunc(results, isStored) || g.Catalog.IsAway(ctx) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
+	defer cancel()
+	_ = g.editFormat(ctx, c, func(repo *cluster.Repo) { repo.SettleFormat(object.SHA1) })
 }

@@ -67,6 +67,7 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	if advice := g.Lister.AdvisePusher(x.Repo, updatesMade(results)); advice != "" {
 		_ = band.Progress(advice + "\n") // Close reports a failure.
 	}
+	g.noteSHA1(ctx, x.Call, results)
 	if x.Repo.TrunkUnsettled {
 		_ = band.Progress(g.settleTrunk(ctx, x.Call, results)) // Close reports a failure.
 	}

@@ -150,6 +150,7 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 		return nil, err
 	}
 	defer p.close()
+	p.format = tip.ID.Format() // The request has no wants to tell it.
 	if p.copiedBytes > maxBundleBytes {
 		return nil, nil
 	}

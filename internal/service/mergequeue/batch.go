@@ -174,7 +174,7 @@ func checkTarget(repo *cluster.Repo, branch *refdb.Record) error {
 // openBatchAt also takes the pin of a former line, to search it.
 func (l *Lander) openBatchAt(ctx context.Context, reader *objectdb.Reader, record *refdb.Record) (b *batch, err error) {
 	b = &batch{
-		objects: objects{format: record.Tip.Format(), reader: reader, scratchDir: l.config.Pusher.ScratchDir(), made: map[object.ID][]byte{}},
+		objects: objects{format: max(record.Tip.Format(), reader.Repo.ObjectFormat), reader: reader, scratchDir: l.config.Pusher.ScratchDir(), made: map[object.ID][]byte{}},
 		ref:     record.Ref(), patches: l.patches,
 		landed: map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -177,7 +178,7 @@ func (p *push) recheckRules(ctx context.Context, u *update, forced bool, waterma
 	if repo == nil || repo.ID != p.Repo.ID {
 		return nil, 0, refuse(Policy, "the repository no longer exists")
 	}
-	if err := p.requireChecks(ctx, repo, u); err != nil {
+	if err := cmp.Or(checkFormat(repo, u), p.requireChecks(ctx, repo, u)); err != nil {
 		return nil, 0, err
 	}
 	if repo == p.Repo {
@@ -187,6 +188,17 @@ func (p *push) recheckRules(ctx context.Context, u *update, forced bool, waterma
 		return nil, 0, p.refuseForce(rule)
 	}
 	return repo, state.Revision, cmp.Or(p.checkRules(repo, u), p.rejudge(repo, u))
+}
+
+// checkFormat stops a first push of SHA-1 that one of SHA-256 has overtaken.
+func checkFormat(repo *cluster.Repo, u *update) error {
+	if repo.SHA256Proposed && !u.New.IsZero() && u.New.Format() == object.SHA1 {
+		return refuse(Policy, "another first push is choosing the repository's object format; try again")
+	}
+	if err := repo.CheckIDs(u.New); err != nil {
+		return refuse(Policy, "%v", err)
+	}
+	return nil
 }
 
 func (p *push) refuseForce(rule cluster.Rule) error {

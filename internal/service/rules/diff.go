@@ -80,7 +80,7 @@ func (d *differ) entries(ctx context.Context, prefix string, id object.ID, befor
 	}
 	defer budget.Release(ctx, len(tree))
 	for i, earlier := range before {
-		pairs, err := d.pairs(ctx, prefix, id.Format(), tree, earlier)
+		pairs, err := d.pairs(ctx, prefix, object.FormatOf(id, earlier), tree, earlier)
 		if err != nil {
 			return nil, err
 		}
