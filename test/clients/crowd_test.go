@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -33,7 +34,9 @@ const (
 	// theirs is a branch that the client has never touched, and oldTag is among the first of many.
 	theirs = "people/bob/feature-7"
 	oldTag = "v1.3.0"
-	module = "coppice.test/demo.git"
+	// unlisted is an agent's.
+	unlisted = "agents/7/fix"
+	module   = "coppice.test/demo.git"
 )
 
 // crowded is a repository of releases and people's branches, to which agents then added a crowd.
@@ -42,7 +45,7 @@ type crowded struct {
 	author       *gittest.Repo
 	people, tags int
 	// url has a token that may only read.
-	url string
+	url, unlistedTip string
 }
 
 func newCrowded(t *testing.T, c *devcluster.Cluster, people, tags, agents int) *crowded {
@@ -61,6 +64,13 @@ func newCrowded(t *testing.T, c *devcluster.Cluster, people, tags, agents int) *
 	admin := c.GitURL(0, "agent", devcluster.Repo)
 	token := coppice("token", "create", "--repo", devcluster.Repo, "--write", "--refs=agents/*,codex/*")
 	coppice("bench", "populate", "--branches", strconv.Itoa(agents), strings.Replace(admin, c.Token, token, 1))
+	agent := gittest.New(t)
+	agent.Run("pull", "--no-tags", r.author.Dir, "main")
+	agent.Write("setup.py", []byte("import setuptools\nsetuptools.setup(name='demo', version='9.0.0', py_modules=[])\n"))
+	agent.Write("Cargo.toml", []byte(crate("demo")))
+	agent.Write("src/lib.rs", nil)
+	r.unlistedTip = agent.Commit()
+	agent.Run("push", admin, "HEAD:refs/heads/"+unlisted)
 	t.Log(coppice("policy", "show", devcluster.Repo))
 
 	token = coppice("token", "create", "--repo", devcluster.Repo, "--read")
@@ -98,7 +108,7 @@ func history(people, tags int) []byte {
 func (r *crowded) check(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"mirror": r.mirror, "git": r.stockGit, "go get": r.goGet, "pip": r.pip, "npm": r.npm,
-		"Jenkins": r.jenkins, "actions checkout": r.actionsCheckout,
+		"Jenkins": r.jenkins, "actions checkout": r.actionsCheckout, "recipes": r.recipes,
 		"JGit":    r.clonesAll(r.jgit),
 		"dulwich": r.clonesAll(func(t *testing.T, dir string) { run(t, ".", "dulwich", "clone", r.url, dir) }),
 		"go-git":  r.clonesAll(func(t *testing.T, dir string) { run(t, ".", buildGoGit(t), "clone", dir, r.url, "0") }),
@@ -189,23 +199,31 @@ func wantText(t *testing.T, got, want string) {
 	}
 }
 
-// goGet has Git rewrite the module's host, which does not exist, and use no other protocol.
 func (r *crowded) goGet(t *testing.T) {
+	wantText(t, goGet(t, strings.TrimSuffix(r.url, devcluster.Repo+".git"), "latest"), module+" "+r.latest()+"\n")
+}
+
+// goGet has Git rewrite the module's host, which does not exist, and use no other protocol.
+func goGet(t *testing.T, host, version string) string {
 	dir := t.TempDir()
 	run(t, dir, "go", "mod", "init", "user")
-	wantText(t, run(t, dir, "env", "GOPRIVATE=coppice.test", "GOPROXY=direct", "GOFLAGS=-modcacherw", "GOMODCACHE="+t.TempDir(),
+	return run(t, dir, "env", "GOPRIVATE=coppice.test", "GOPROXY=direct", "GOFLAGS=-modcacherw", "GOMODCACHE="+t.TempDir(),
 		"GIT_ALLOW_PROTOCOL=https:http", "GIT_CONFIG_COUNT=1", "GIT_CONFIG_VALUE_0=https://coppice.test/",
-		"GIT_CONFIG_KEY_0=url."+strings.TrimSuffix(r.url, devcluster.Repo+".git")+".insteadOf",
-		"go", "get", module+"@latest"), module+" "+r.latest()+"\n")
+		"GIT_CONFIG_KEY_0=url."+host+".insteadOf",
+		"go", "get", module+"@"+version)
 }
 
 func (r *crowded) pip(t *testing.T) {
+	wantText(t, pip(t, r.url+"@"+oldTag), "installed demo-"+oldTag[1:])
+}
+
+func pip(t *testing.T, address string) string {
 	python := "/usr/bin/python3" // Debian's packages are for this one.
 	if _, err := os.Stat(python); err != nil {
 		python = "python3"
 	}
-	wantText(t, run(t, ".", python, "-m", "pip", "install", "--isolated", "--no-index", "--no-build-isolation", "--no-cache-dir",
-		"--disable-pip-version-check", "--target", t.TempDir(), "git+"+r.url+"@"+oldTag), "installed demo-"+oldTag[1:])
+	return run(t, ".", python, "-m", "pip", "install", "--isolated", "--no-index", "--no-build-isolation", "--no-cache-dir",
+		"--disable-pip-version-check", "--target", t.TempDir(), "git+"+address)
 }
 
 func (r *crowded) npm(t *testing.T) {
@@ -215,14 +233,16 @@ func (r *crowded) npm(t *testing.T) {
 	wantText(t, run(t, dir, "cat", "node_modules/demo/package.json"), `"`+oldTag[1:]+`"`)
 }
 
+func (r *crowded) jenkins(t *testing.T) { jenkins(t, r.url, theirs, r.author.Run("rev-parse", theirs)) }
+
 // jenkins runs the commands with which its Git plugin polls, and then builds.
-func (r *crowded) jenkins(t *testing.T) {
-	workspace, tip := gittest.New(t), r.author.Run("rev-parse", theirs)
-	if !strings.Contains(workspace.Run("ls-remote", "-h", "--", r.url), tip+"\trefs/heads/"+theirs+"\n") {
-		t.Errorf("polling does not find %s", theirs)
+func jenkins(t *testing.T, address, branch, tip string) {
+	workspace := gittest.New(t)
+	if !strings.Contains(workspace.Run("ls-remote", "-h", "--", address), tip+"\trefs/heads/"+branch+"\n") {
+		t.Errorf("polling does not find %s", branch)
 	}
-	workspace.Run("fetch", "--tags", "--force", "--progress", "--", r.url, "+refs/heads/*:refs/remotes/origin/*")
-	wantText(t, workspace.Run("rev-parse", "refs/remotes/origin/"+theirs+"^{commit}"), tip)
+	workspace.Run("fetch", "--tags", "--force", "--progress", "--", address, "+refs/heads/*:refs/remotes/origin/*")
+	wantText(t, workspace.Run("rev-parse", "refs/remotes/origin/"+branch+"^{commit}"), tip)
 	workspace.Run("checkout", "-f", tip)
 }
 
@@ -235,4 +255,38 @@ func (r *crowded) actionsCheckout(t *testing.T) {
 	wantText(t, workspace.Run("branch", "--list", "--remote", "origin/"+theirs), theirs)
 	workspace.Run("checkout", "--force", "-B", theirs, "refs/remotes/origin/"+theirs)
 	r.wantAll(t, workspace, "refs/remotes/origin/")
+}
+
+// recipes are those of the guide, for tools that cannot name an unlisted branch.
+func (r *crowded) recipes(t *testing.T) {
+	listing := strings.TrimSuffix(r.url, devcluster.Repo+".git") + "branch/" + unlisted + "/~/"
+	address := listing + devcluster.Repo + ".git"
+	t.Run("go get", func(t *testing.T) {
+		wantText(t, goGet(t, listing, r.unlistedTip), "-"+r.unlistedTip[:12]+"\n")
+	})
+	t.Run("pip", func(t *testing.T) { wantText(t, pip(t, address+"@"+unlisted), "installed demo-9.0.0") })
+	t.Run("Cargo", func(t *testing.T) {
+		if exec.Command("cargo", "--version").Run() != nil {
+			t.Skip("there is no cargo")
+		}
+		user := gittest.New(t)
+		user.Write("src/lib.rs", nil)
+		user.Write("Cargo.toml", fmt.Appendf(nil, "%s[dependencies]\ndemo = { git = %q, branch = %q }\n", crate("user"), address, unlisted))
+		run(t, user.Dir, "env", "CARGO_HOME="+t.TempDir(), "cargo", "fetch")
+		wantText(t, run(t, user.Dir, "cat", "Cargo.lock"), "#"+r.unlistedTip)
+	})
+	t.Run("Jenkins", func(t *testing.T) { jenkins(t, address, unlisted, r.unlistedTip) })
+	t.Run("git init", func(t *testing.T) {
+		for hash, fits := range map[string]bool{"sha256": false, "sha1": true} {
+			job := exec.Command("sh", "-c", `git init -q && git fetch -q "$0" main`, r.url)
+			job.Dir, job.Env = t.TempDir(), append(r.author.Command().Env, "GIT_DEFAULT_HASH="+hash)
+			if out, err := job.CombinedOutput(); (err == nil) != fits {
+				t.Errorf("with %s the job ended with %v: %s", hash, err, out)
+			}
+		}
+	})
+}
+
+func crate(name string) string {
+	return fmt.Sprintf("[package]\nname = %q\nversion = \"9.0.0\"\nedition = \"2021\"\n", name)
 }
