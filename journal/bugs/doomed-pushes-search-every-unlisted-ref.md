@@ -10,6 +10,8 @@ but only if it had one ref, and the search for that parent had met no error. A l
 
 **Fix.** A parent that could only be in a lost pack or a severed part counts as missing. The unlisted refs are searched only if no parent is missing, and no line has failed.
 
+That left pushes at 23 s in a third run, opening the lines of every ref that their caller was shown. A push that cannot succeed now skips those too.
+
 **Wrong guess.** We first meant to search a prefix only for some minutes after it was unlisted. That needs a new field and a clock, and would have left the listed refs as slow.
 
 **Cost.** A shallow push that rests on a ref which was unlisted while it ran must be sent again, if another of its refs is broken or a line at hand has a lost pack.

@@ -129,6 +129,12 @@ func TestAPushThatRestsOnWhatADisasterTookSearchesNoOtherRefs(t *testing.T) {
 			if request.Lister = (noRef{}); is.listed {
 				request.Lister = everyRef{c.Store.RefDB}
 			}
+			request.Nearby = func(context.Context) (shown []string) {
+				for i := 0; i < refs && !is.several; i++ { // Another ref of the push may be sound, and need these.
+					shown = append(shown, fmt.Sprint("refs/heads/agents/", i))
+				}
+				return shown
+			}
 			far := &farPacks{Store: c.Packs}
 			err := c.Gateway(c.Refs, far).Pusher.Push(t.Context(), request)[0].Err
 			if reads := far.reads.Load(); err == nil || reads >= refs/2 {

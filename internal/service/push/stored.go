@@ -411,17 +411,17 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 	if !found && err == nil && s.blocked {
 		return e, false, s.failure
 	}
-	if !found && err == nil && s.widen(ctx) {
+	looksOn := func() bool { return !found && err == nil && s.isWorthSeeking(id) }
+	if looksOn() && s.widen(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
 	}
-	if !found && err == nil && s.addTips(ctx) {
+	if looksOn() && s.addTips(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
 	}
-	if !found && err == nil && s.push.Scope != "" {
+	if looksOn() && s.push.Scope != "" {
 		s.addScopeHolder(ctx, id)
 		e, found, err = s.entryAtHand(ctx, id)
 	}
-	looksOn := func() bool { return !found && err == nil && s.isWorthSeeking(id) }
 	if looksOn() && s.addFormerLines(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
 	}
