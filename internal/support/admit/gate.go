@@ -24,6 +24,10 @@ const (
 	// A handshake leads to two or three requests. With fewer than that, none is wasted on a command that is then refused.
 	turnsPerHandshake = 4
 
+	// Each step of a request waits for a round, and long work would make them all long. So while a request has come within
+	// companySpan, long work has a turn for each turnsPerSlice, and then rests restFactor times as long as that round took.
+	companySpan, turnsPerSlice, restFactor, maxRest = 200 * time.Millisecond, 4, 2, 50 * time.Millisecond
+
 	maxAtGate = 8192
 
 	// Background work gives way for yieldStep at a time, and for maxYield at most, so that none starves.
@@ -35,8 +39,8 @@ var Cores = newGate(cores.Count)
 
 // Gate paces clients' work by the cores. It is wide open unless it Runs.
 type Gate struct {
-	cores                int
-	requests, handshakes *Queues[struct{}]
+	cores                      int
+	requests, handshakes, long *Queues[struct{}]
 	// windows has a queue for each credential. Its lock guards latest, whose request ended last, and sharedAt, when that changed.
 	windows  *Queues[string]
 	latest   string
@@ -45,11 +49,14 @@ type Gate struct {
 	// awaited asks for a new round.
 	awaited chan struct{}
 	running atomic.Int32
+	// requested is when the last request came, in Unix nanoseconds.
+	requested atomic.Int64
 }
 
 func newGate(cores int) *Gate {
 	g := &Gate{
 		cores: cores, awaited: make(chan struct{}, 1), windows: NewQueues[string]("credential", 1, maxAtGate),
+		long:     NewQueues[struct{}]("long_work", 1, maxAtGate),
 		requests: NewQueues[struct{}]("gate", 1, maxAtGate), handshakes: NewQueues[struct{}]("handshake", 1, maxAtGate),
 	}
 	g.windows.window = window{least: leastPerCore * cores, modest: modestPerCore * cores}
@@ -67,6 +74,7 @@ func (g *Gate) Request(ctx context.Context, who Caller, stage Stage) (leave func
 	if g.running.Load() == 0 {
 		return func() {}, nil
 	}
+	g.requested.Store(time.Now().UnixNano())
 	if leave, err = g.enterWindow(ctx, who, stage); err != nil {
 		return nil, err
 	}
@@ -76,23 +84,23 @@ func (g *Gate) Request(ctx context.Context, who Caller, stage Stage) (leave func
 	return leave, err
 }
 
-// Slice waits for the turn of a request's next slice of work. Long work has turns apart from the rest of its credential's, so that
-// neither starves the other.
+// Slice waits for the turn of a request's next slice of work. Long work has turns of its own, so that neither kind starves the other.
 func (g *Gate) Slice(ctx context.Context, who Caller, isLong bool) error {
 	if isLong {
-		who.Credential += " long"
+		return g.take(ctx, g.long, who, Begun)
 	}
 	return g.take(ctx, g.requests, who, Begun)
 }
 
 // NoteTurnedAway counts a request for which there was no room to wait. A backlog that cannot grow may still stand.
 func (g *Gate) NoteTurnedAway(credential string) {
-	g.noteDemand(credential, New)
-	g.requests.with(struct{}{}, func(at *queue) { at.waiting.joined++ })
+	joined := func(at *queue) { at.waiting.joined++ }
+	g.windows.with(credential, joined)
+	g.requests.with(struct{}{}, joined)
 }
 
 // Busy reports whether any client waits for a core.
-func (g *Gate) Busy() bool { return waiters(g.requests)+waiters(g.handshakes) > 0 }
+func (g *Gate) Busy() bool { return waiters(g.requests)+waiters(g.handshakes)+waiters(g.long) > 0 }
 
 func waiters(turns *Queues[struct{}]) (count int) {
 	turns.with(struct{}{}, func(at *queue) { count = at.waiting.len })
@@ -143,9 +151,11 @@ func (g *Gate) Run(ctx context.Context) error {
 func (g *Gate) RunRounds(ctx context.Context, awaitEndOfRound func() error) error {
 	g.running.Add(1)
 	defer g.running.Add(-1)
+	var long longRounds
 	for round, began := 0, time.Now(); ; round++ {
 		select {
 		case <-g.awaited:
+		case <-long.rested:
 		case <-ctx.Done():
 			return nil
 		}
@@ -160,10 +170,33 @@ func (g *Gate) RunRounds(ctx context.Context, awaitEndOfRound func() error) erro
 		if waiters(g.requests) == 0 || round%2 == 0 { // Those who have shaken hands catch up.
 			renew(g.handshakes, turns/turnsPerHandshake)
 		}
-		if g.Busy() {
+		long.renew(g, turns, began.Sub(asked))
+		if long.working || waiters(g.requests)+waiters(g.handshakes) > 0 {
 			g.askForRound()
 		}
 	}
+}
+
+// longRounds is the state of long work's turns.
+type longRounds struct {
+	// working is set if this round has let some in. Otherwise it may rest until some time, which rested tells of.
+	working   bool
+	restUntil time.Time
+	rested    <-chan time.Time
+}
+
+func (l *longRounds) renew(g *Gate, turns int, lastRound time.Duration) {
+	if inCompany := time.Since(time.Unix(0, g.requested.Load())).Abs() < companySpan; inCompany {
+		turns /= turnsPerSlice
+		if l.working {
+			l.restUntil = time.Now().Add(min(restFactor*lastRound, maxRest))
+		}
+	}
+	l.working, l.rested = waiters(g.long) > 0, nil
+	if rest := time.Until(l.restUntil); rest > 0 {
+		l.working, l.rested, turns = false, time.After(rest), 0
+	}
+	renew(g.long, turns)
 }
 
 // renew begins a round. No one returns a turn, so it sets how many of the queue's permits are free.

@@ -287,7 +287,7 @@ func TestRealRoundsEndAndLetEveryoneIn(t *testing.T) {
 // A cluster that is nearly full answers several times as slowly as one that is idle, and no more quickly for a smaller window.
 func TestSteadyLoadIsNotHeldBackWhenItsRequestsTurnSlow(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		turns := time.Now().Add(2 * time.Second)
+		turns := time.Now().Add(5 * time.Second)
 		s.elsewhere = func() {
 			if time.Now().Before(turns) {
 				time.Sleep(5 * time.Millisecond)
@@ -330,6 +330,11 @@ func TestOneCredentialsLongWorkHasTheCoreAloneAndHalfInCompany(t *testing.T) {
 		if hog.Load() > 525 || other.Load() < 475 {
 			t.Errorf("in company, it had the core for %d ms of a second, and the other for %d", hog.Load(), other.Load())
 		}
-		s.offer("modest", 100, time.Second).require(t, "short commands", 100, 30*time.Millisecond)
+		short := s.offer("modest", 100, time.Second)
+		before := hog.Load() + other.Load()
+		short.require(t, "short commands", 100, 15*time.Millisecond)
+		if long := hog.Load() + other.Load() - before; long < 100 || long > 400 {
+			t.Errorf("beside short commands, long work had the core for %d ms of a second", long)
+		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 
 // A credential's usual rate is the least at which it has begun commands in the last few spans. So a burst does not raise it.
 const (
-	usualSpan, usualSpans = 250 * time.Millisecond, 3
+	usualSpan, usualSpans = time.Second, 3
 	maxUsualCredentials   = 1 << 12
 )
 

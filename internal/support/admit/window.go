@@ -10,9 +10,8 @@ import (
 // credential that asks for much at once has a congestion window, as in TCP Vegas. It opens while its requests are about as quick
 // as they were when it was small, and closes when they are not. A herd then waits at the gate, where others can pass it.
 //
-// That costs some throughput, so it is only for a burst beside other credentials. A window always has room for the credential's
-// usual rate (usual.go). Steady load is slow when the cluster is full, and an overload is slow for its refusals, and a window
-// that closed for either would starve it.
+// That costs some throughput, so it is only for a burst beside other credentials. Steady load is slow when the cluster is full, and an
+// overload is slow for its refusals. A window that closed for either would starve it.
 const (
 	// A credential with fewer than modestPerCore requests is not held back. Any other may have at least leastPerCore under way.
 	modestPerCore, leastPerCore = 24, 4
@@ -24,22 +23,27 @@ const (
 	openEvery = 4
 	// The means are over about so many requests.
 	recentSamples, quietSamples = 32, 256
-	// So many places for each command of a usual span let it have five requests, though each keeps its place for the whole lease.
-	placesPerUsual = 2
+	// While cores idle, a window opens to a place for each usualPerPlace commands that its credential usually begins in a second.
+	// Each can then make five requests, though they keep their places for the whole lease.
+	usualPerPlace = 2
 	// A place is leased, so a request that waits for its client or for a dead shard soon makes way.
 	lease = 100 * time.Millisecond
 )
 
 // enterWindow waits for a place in a credential's window. Unless it fails, the caller calls leave, once or more.
 func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave func(), _ error) {
-	g.noteDemand(who.Credential, stage)
+	commands := 0
+	if inBurst, _ := g.handshakeTrend(); stage == New && !inBurst { // What drains from a burst of handshakes only seems steady.
+		commands = 1
+	}
+	usual := g.usual.add(who.Credential, commands)
 	vacate, err := g.windows.Enter(ctx, who.Credential, who, stage)
 	if err != nil {
 		return nil, err
 	}
 	began := time.Now()
 	end := sync.OnceFunc(func() {
-		g.adjustWindow(who.Credential, time.Since(began))
+		g.adjustWindow(who.Credential, usual, time.Since(began))
 		vacate()
 	})
 	lapse := time.AfterFunc(lease, end)
@@ -49,28 +53,24 @@ func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave 
 	}, nil
 }
 
-// noteDemand keeps a window open for its credential's usual rate.
-func (g *Gate) noteDemand(credential string, stage Stage) {
-	commands, inBurst := 0, false
-	g.handshakes.with(struct{}{}, func(at *queue) { inBurst = at.waiting.len > longQueue && !at.waiting.lasts() })
-	if stage == New && !inBurst { // What drains from a burst of handshakes only seems steady.
-		commands = 1
-	}
-	usual := g.usual.add(credential, commands)
-	g.windows.with(credential, func(at *queue) {
-		at.window.usual = usual * placesPerUsual
-		if inBurst {
-			at.waiting.grownSpans = 0
-		}
+func (g *Gate) handshakeTrend() (inBurst, overloaded bool) {
+	g.handshakes.with(struct{}{}, func(at *queue) {
+		overloaded = at.waiting.lasts()
+		inBurst = !overloaded && at.waiting.len > longQueue
 	})
+	return inBurst, overloaded
 }
 
 // adjustWindow learns from a request that is about to leave its place.
-func (g *Gate) adjustWindow(credential string, took time.Duration) {
+func (g *Gate) adjustWindow(credential string, usual int, took time.Duration) {
 	crowded := waiters(g.requests) > maxTurns*g.cores
+	inBurst, overloaded := g.handshakeTrend()
 	g.windows.with(credential, func(at *queue) {
 		if g.latest != credential {
 			g.latest, g.sharedAt = credential, time.Now()
+		}
+		if inBurst { // It grows by what drains from the handshakes, and is no overload.
+			at.waiting.grownSpans = 0
 		}
 		w, waiting := &at.window, at.waiting.len
 		isModest := at.running+waiting <= w.modest
@@ -80,7 +80,7 @@ func (g *Gate) adjustWindow(credential string, took time.Duration) {
 			w.opened = (w.modest - w.least) * openEvery
 		case crowded: // More places would only lengthen the queue for turns.
 			w.open(-openEvery)
-		case time.Since(g.sharedAt) > aloneAfter:
+		case overloaded, at.waiting.lasts(), at.running < usual/usualPerPlace, time.Since(g.sharedAt) > aloneAfter:
 			w.open(min(waiting, openEvery))
 		case isQuick:
 			w.open(min(waiting, 1))
@@ -92,7 +92,7 @@ func (g *Gate) adjustWindow(credential string, took time.Duration) {
 
 // window is how many requests one credential may have under way.
 type window struct {
-	least, modest, usual int
+	least, modest int
 	// opened is how far it is beyond the least, in parts of a place.
 	opened int
 	// recentHold is the mean time that a request takes, and quietHold that while the window is small.
@@ -110,7 +110,7 @@ func (m *mean) add(sample time.Duration, over int) {
 }
 
 func (w *window) hasRoom(running, waiting int) bool {
-	return running+waiting < w.modest || running < w.least+w.usual+w.opened/openEvery
+	return running+waiting < w.modest || running < w.least+w.opened/openEvery
 }
 
 func (w *window) open(parts int) { w.opened = max(w.opened+parts, 0) }
