@@ -46,11 +46,33 @@ Three alternating runs on a quiet machine, beside 33,500 branches. The second ve
 
 So on the basic load, whose every fetch is a new name, two copies cost about what one did. We had feared for three nodes, where one etcd applies every name. That guess was wrong, in runs of 7 s.
 
+## Other calls
+
+| Change | Why | Gain |
+|---|---|---|
+| Trunk is read beside the rows | It came after them and the refs in doubt, and rests to share its call. | One trip and one rest of each advertisement |
+| A fetch rests for two usual trips at most, and a merge for one | On 24 machines the rest was 80 ms, whatever the load. | Not measured alone |
+| A notice is raised without its version | A renewal met the old notice, and took a conflict, a barrier and a second swap. | 0.5 swaps a push on many machines were such conflicts |
+| A leader answers a fetch by id from its bundle | It read the record, confirmed that, and planned the pack again. | Two calls, if anyone has just fetched by name |
+| A shared read token's names are written once a second on each node, after a burst of 200 | Only the latest 16 are kept, and no push follows. | Not measured alone |
+
+These were considered, and not built.
+
+- **Relays for merges.** At 216 machines no two share a call. Seven relays would cut those calls threefold by estimate, but each would take over a core, and every fetch would wait for the slowest shard.
+- **The first home passing names to the second,** in five calls a unit and not ten. That needs each shard's second homes on one or two others.
+- **To write a name beside the read,** and not after. Names of refs that do not exist would then displace others.
+- **A push's notes on the rows' read.** They would live at a shard's leader, and be lost at each election.
+- **Not to wait for the cache's hint of a commit.** The next request needs it if the commit's shard is then down.
+
+The 2.3 calls of `packs.read` in a unit are each member's to itself, for its table of commits. They send no packet.
+
 ## What is left
 
 - On under six nodes there is one home, so a recovery takes names back to the same moment as the pushes. So does one of both homes at once. No node can then tell a caller who lost a name from one who never fetched it.
   To fail everyone's next fetch would say so, but would fail every new user name for 90 days. So the notice still comes only with a pack.
-- Names take room in the shards: by estimate 20 KB for a caller with 1,500, and 200 bytes of history for each new one. A shard refuses them at 84% of its quota, which is after new refs and before updates.
-  A token with no quota can fill it so far under invented user names, as it could fill the disks before.
+- Names take room in the shards: by estimate 20 KB for a caller with 1,500, and 200 bytes of history for each new one. A read token with no quota can add them under invented user names.
+  At first a shard took them up to 84% of its quota, and a model testing from outside saw that this stops everyone's new refs. Now, past half the quota, each credential may add 96 MiB more under one run of a leader.
+  What it has added stays until its refs are deleted and 90 days have passed.
+- With no other client, a new name is two log entries, of about 500 allocations each. So a lone push and its five first fetches allocate 14,200 times, where they did 9,300, and the guard for that case was raised.
 - While the rows are being built, a read needs every home.
 - With two failure domains down, a fetch by name fails for those users who have two of their three places there, as their pushes do. Eight slots outlasted that.

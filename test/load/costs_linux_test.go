@@ -26,8 +26,8 @@ type cost struct{ calls, packets float64 }
 // These are higher than a full cluster's figures, since no command here shares a call or a packet with another.
 // Each is 12% above the median window. Lower one when a change saves something, and raise one only on purpose.
 var (
-	basicBound    = cost{calls: 65, packets: 130}
-	ordinaryBound = cost{calls: 134, packets: 243}
+	basicBound    = cost{calls: 64, packets: 130}
+	ordinaryBound = cost{calls: 120, packets: 220}
 )
 
 const (

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/url"
@@ -29,6 +30,9 @@ var (
 	fetchCalls = costs{"refs.merge": 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches. They take about 9,300, 1,300 and 4,100.
 	unitMemory = costs{allocations: 10500, allocatedKB: 1500, gatewayAllocations: 4500}
+	// namingMemory is for those if each fetch is its user's first of the branch. With no other client to share them, its name takes two
+	// log entries. They take about 14,200, 1,600 and 4,400.
+	namingMemory = costs{allocations: 16000, allocatedKB: 1850, gatewayAllocations: 4800}
 )
 
 const allocations, allocatedKB = "allocations", "KB allocated"
@@ -65,7 +69,8 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 	a.expectCalls("a fetch by a read token", fetchCalls, pushTwice, func() { a.fetch("", strings.TrimSpace(readToken)) })
 	a.expectCalls("a fetch from the URL of one branch", costs{"refs.read": 2, "refs.terms": 2}, pushTwice,
 		func() { a.fetch("/branch/"+a.branch+"/~", c.Token) })
-	a.expectMemory()
+	a.expectMemory(unitMemory, "ci")
+	a.expectMemory(namingMemory, "")
 
 	confined, err := c.Coppice("token", "create", "--repo", devcluster.Repo, "--write", "--refs", "agents/*")
 	if err != nil {
@@ -93,6 +98,8 @@ type agent struct {
 	user, branch   string
 	previous, tip  object.ID
 	checkout       synth.Work
+	// reader, if it is set, is the user of every fetch.
+	reader string
 }
 
 func (a *agent) begin() {
@@ -127,7 +134,7 @@ func (a *agent) push() {
 // fetch gets the last push, with tags. As in CI, the user who fetches has not seen the branch before.
 func (a *agent) fetch(path, token string) {
 	a.serial++
-	s := a.connect(path, fmt.Sprint("ci-", a.serial), token)
+	s := a.connect(path, cmp.Or(a.reader, fmt.Sprint("ci-", a.serial)), token)
 	defer s.Close()
 	if got, err := s.Fetch(remote.Fetch{Branch: a.branch, Haves: []object.ID{a.previous}}); err != nil || got.Tip != a.tip {
 		a.t.Fatalf("fetched %s, and not %s: %v", got.Tip, a.tip, err)
@@ -162,9 +169,10 @@ func (a *agent) expectCalls(what string, most costs, prepare, command func()) {
 
 // expectMemory checks what all the nodes allocate on average, beyond what they do when idle for as long. Maintenance adds to
 // some windows, and a change adds to all. So it has a few tries, and takes off only the least that idling has cost.
-func (a *agent) expectMemory() {
+func (a *agent) expectMemory(bounds costs, reader string) {
+	a.reader = reader
 	const units, windows = 64, 5
-	over, idleRates := maps.Clone(unitMemory), map[string][]float64{}
+	over, idleRates := maps.Clone(bounds), map[string][]float64{}
 	for window := 0; window < windows && len(over) > 0; window++ {
 		var took time.Duration
 		busy := a.costOf(func() { took = a.pushAndFetch(units) })

@@ -27,6 +27,8 @@ const (
 	RecentMembers = 64
 	// MaxSetBytes bounds the texts of one (I7).
 	MaxSetBytes = 1280 << 10
+	// keyOverheadBytes is about what a store spends on a key beside its name and value.
+	keyOverheadBytes = 100
 )
 
 // A tier that has over most members spills all but keep.
@@ -187,10 +189,10 @@ func (o *OpenSet) Apply(m Merge) Merged {
 		o.rewrite(m)
 		return Merged{Held: o.sizeFrom(0).count}
 	}
-	first := o.tiers[0]
-	if slices.EqualFunc(m.Members, first[:min(len(first), len(m.Members))], func(a, b Member) bool { return a.Text == b.Text }) {
+	if o.beginsWith(m.Members) {
 		return Merged{Held: o.sizeFrom(0).count}
 	}
+	first := o.tiers[0]
 	news, floor := slices.Clone(m.Members), int64(0)
 	if len(first) > 0 {
 		floor = first[0].Stamp
@@ -210,6 +212,20 @@ func (o *OpenSet) Apply(m Merge) Merged {
 	}
 	o.spill(Union(news, first))
 	return Merged{Held: o.sizeFrom(0).count}
+}
+
+// beginsWith reports whether some texts are the latest, in order.
+func (o *OpenSet) beginsWith(members []Member) bool {
+	latest := o.tiers[0]
+	agrees := func() bool {
+		count := min(len(latest), len(members))
+		return slices.EqualFunc(members[:count], latest[:count], func(a, b Member) bool { return a.Text == b.Text })
+	}
+	if len(latest) < len(members) && agrees() {
+		o.read(Tiers)
+		latest = Union(o.tiers...)
+	}
+	return len(latest) >= len(members) && agrees()
 }
 
 // rewrite makes a merge that may concern any tier.
@@ -245,6 +261,17 @@ func (o *OpenSet) spill(first []Member) {
 		o.read(tier + 2)
 		o.tiers[tier], o.tiers[tier+1] = o.tiers[tier][:rule.keep], Union(o.tiers[tier][rule.keep:], o.tiers[tier+1])
 	}
+}
+
+// Growth is about how many more bytes the store has after the Writes.
+func (o *OpenSet) Growth(writes []Step) (grown int) {
+	for _, step := range writes {
+		before := o.stored[step.Key.Name[len(o.Family.Name)]-'0']
+		if grown += len(step.Put) - len(before); len(before) == 0 && step.Put != nil {
+			grown += len(step.Key.Name) + keyOverheadBytes
+		}
+	}
+	return grown
 }
 
 // Writes returns the steps that store the merges, without their versions. If there are any, one is for the first tier, so the

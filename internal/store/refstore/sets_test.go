@@ -73,6 +73,18 @@ func TestToAddToALargeSetWritesLittle(t *testing.T) {
 	}
 }
 
+func TestToRepeatALargeMergeWritesNothing(t *testing.T) {
+	m, merge := NewMemory(), Merge{Set: Set{Key{Name: "ann\x00"}, "t"}, Most: 4096}
+	for i := range 1000 {
+		merge.Members = append(merge.Members, Member{Text: fmt.Sprint(i)})
+	}
+	m.Merge(t.Context(), merge)
+	before := m.changes
+	if got := m.Merge(t.Context(), merge)[0]; got != (Merged{Held: 1000}) || m.changes != before {
+		t.Errorf("it ends in %+v, with %d writes", got, m.changes-before)
+	}
+}
+
 func TestASetIsBoundedInBytes(t *testing.T) {
 	m, set, long := NewMemory(), Set{Key{Name: "ann\x00"}, "t"}, strings.Repeat("x", MaxSetBytes/2)
 	members := []Member{{"3" + long, 3}, {"2" + long, 2}}

@@ -1,9 +1,12 @@
 package shards
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func TestOnlyAStreamOfReadsRests(t *testing.T) {
@@ -25,4 +28,15 @@ func TestOnlyAStreamOfReadsRests(t *testing.T) {
 			time.Sleep(2 * quietReads * usual)
 		}
 	})
+}
+
+// So the pushes of a whole fleet, which all read one user's rows and names, cost their shard one read in each trip.
+func TestABatchAsksOnceForWhatManyCallersWant(t *testing.T) {
+	var queries []refstore.Query
+	for tier := range 2 * refstore.Tiers {
+		queries = append(queries, refstore.Query{Key: refstore.Set{}.Tier(tier), Below: 256, Partial: true, WithWatermark: true})
+	}
+	if asked, _ := combine(slices.Repeat([]*readPart{{queries: queries}}, 1000)); len(asked) != len(queries) {
+		t.Errorf("it asks for %d keys", len(asked))
+	}
 }

@@ -65,7 +65,7 @@ func (r *replica) merge(calls []*mergeCall) error {
 	defer cancel()
 	for pastBarrier := false; ; pastBarrier = true {
 		var p *proposal
-		err := r.withSnapshot(brief, 0, func(v snapshot) (err error) { p, err = v.planMerges(calls, r.crammed.Load()); return err })
+		err := r.withSnapshot(brief, 0, func(v snapshot) (err error) { p, err = v.planMerges(calls, r.currentRation()); return err })
 		switch {
 		case err != nil:
 			return err
@@ -85,11 +85,43 @@ func (r *replica) merge(calls []*mergeCall) error {
 	}
 }
 
+// ration keeps readers from stopping the writes of refs. Once a shard is two thirds of the way to full, the sets of each name, which
+// is a credential, may grow by only so much under one run of a leader. One that is brimming takes only removals.
+type ration struct {
+	most  int64
+	grown map[string]int64
+}
+
+// rationsPerShard is how many of those would fill a shard.
+const rationsPerShard = 64
+
+func (r *replica) currentRation() ration {
+	switch {
+	case r.brimming.Load():
+		return ration{grown: map[string]int64{}}
+	case !r.rationed.Load():
+		r.grown = nil
+	case r.grown == nil:
+		r.grown = map[string]int64{}
+	}
+	return ration{max(r.fullBytes.Load()/rationsPerShard, 1), r.grown}
+}
+
+func (r ration) allows(m refstore.Merge) bool {
+	return r.grown == nil || m.How == refstore.Remove || r.grown[m.Name] < r.most
+}
+
+func (r ration) charge(name string, bytes int) {
+	if r.grown != nil {
+		r.grown[name] += int64(bytes)
+	}
+}
+
 // mergeRest is how long after the last log entry a merge may wait for the next.
 func (r *replica) mergeRest() time.Duration { return conn.Rest(len(r.pool.Catalog.State().Nodes)) }
 
 // planMerges sets the calls' replies, and returns the proposal on which they stand.
-func (v snapshot) planMerges(calls []*mergeCall, isCrammed bool) (_ *proposal, err error) {
+func (v snapshot) planMerges(calls []*mergeCall, room ration) (_ *proposal, err error) {
 	p := &proposal{txn: new(pb.TxnRequest), tableRev: v.table.Rev, done: make(chan struct{})}
 	get := func(key refstore.Key) []byte {
 		e, rev, failure := v.entry(key)
@@ -107,7 +139,7 @@ func (v snapshot) planMerges(calls []*mergeCall, isCrammed bool) (_ *proposal, e
 				a.Verdict, a.Peer = proto.Moved, slot.Peer
 			case !slot.Watermark.Admits(refstore.Fence{Policy: m.Policy}):
 				a.Verdict, a.Watermark = proto.Fenced, slot.Watermark
-			case isCrammed && m.How != refstore.Remove:
+			case !room.allows(m):
 				a.Verdict = proto.Full
 			case p.bytes >= commitBytes || len(sets) == setsPerProposal:
 				a.Verdict = proto.Busy
@@ -126,6 +158,7 @@ func (v snapshot) planMerges(calls []*mergeCall, isCrammed bool) (_ *proposal, e
 	}
 	for _, set := range opened {
 		steps := set.Writes()
+		room.charge(set.Name, set.Growth(steps))
 		for i := range steps {
 			steps[i].Expect = ^refstore.Absent // Any that is to be deleted exists.
 		}

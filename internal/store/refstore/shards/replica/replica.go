@@ -56,9 +56,11 @@ type replica struct {
 	commits   batch.Batcher[*proposal]
 	merges    batch.Batcher[*mergeCall]
 	// full is set once the database has more than fullBytes in use, and brimming once it has more than brimBytes.
-	// It is crammed halfway between, and then takes no more names, so that readers cannot stop the updates of refs.
-	full, crammed, brimming atomic.Bool
-	fullBytes, brimBytes    atomic.Int64
+	full, brimming       atomic.Bool
+	fullBytes, brimBytes atomic.Int64
+	// While the shard is rationed, grown has what each credential has since added to its sets. Only the merge in flight uses that.
+	rationed atomic.Bool
+	grown    map[string]int64
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
 	signature atomic.Pointer[pb.RequestOp]
 

@@ -154,7 +154,7 @@ func (p *pins) oldest(now time.Time) int64 {
 func (r *replica) checkQuota(ctx context.Context) error {
 	used, file := r.etcd.Size()
 	r.full.Store(used > r.fullBytes.Load())
-	r.crammed.Store(used > (r.fullBytes.Load()+r.brimBytes.Load())/2)
+	r.rationed.Store(used > r.fullBytes.Load()/3*2)
 	r.brimming.Store(used > r.brimBytes.Load())
 	if !r.etcd.OverQuota() {
 		return nil

@@ -133,19 +133,31 @@ func TestAShardNearItsQuotaKeepsTheRestForDeletions(t *testing.T) {
 	gateway.Push(topic, object.ID{}, nil)
 }
 
-func TestNamesOutlastAFullShardButLeaveItRoomForUpdates(t *testing.T) {
+func TestAShardThatIsFillingRationsEachCredentialsNames(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f, leader := r.NewFixture(), r.leader(1)
-	set := f.Family("ann")
+	add := func(user, credential string) error {
+		set := f.Family(user)
+		set.Name = credential
+		return f.Add(set, 9, "x").Err
+	}
 	r.setFullBytes(leader, 0)
-	if got := f.Add(set, 9, "a"); got.Err != nil {
-		t.Errorf("at a full shard: %v", got.Err)
+	if first, second := add("a", "greedy"), add("b", "greedy"); first != nil || !errors.Is(second, refstore.ErrUnavailable) {
+		t.Errorf("within its ration: %v; past that: %v", first, second)
+	}
+	if err := add("a", "modest"); err != nil {
+		t.Errorf("another credential: %v", err)
 	}
 	leader.brimBytes.Store(0)
 	r.setFullBytes(leader, 0)
-	if got := f.Add(set, 9, "b"); !errors.Is(got.Err, refstore.ErrUnavailable) {
-		t.Errorf("near its quota: %v", got.Err)
+	if err := add("a", "third"); !errors.Is(err, refstore.ErrUnavailable) {
+		t.Errorf("near the quota: %v", err)
+	}
+	leader.brimBytes.Store(math.MaxInt64)
+	r.setFullBytes(leader, math.MaxInt64)
+	if err := add("b", "greedy"); err != nil {
+		t.Errorf("with room again: %v", err)
 	}
 }
 
