@@ -42,6 +42,7 @@ const (
 // engine is one run of etcd, from a rejoin to its stop. Other packages see it as a Server.
 type engine struct {
 	*etcdserver.EtcdServer
+	node      *lockedNode
 	raft      raft.Node
 	sender    *sender
 	peers     http.Handler
@@ -118,10 +119,10 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
 	e.public = &Server{e: e, host: m.host}
-	node := lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits)
-	e.interceptLog(node, m.host.Sideloads, how.gaps, m.interrupt)
+	e.node = lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits)
+	e.interceptLog(e.node, m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
-	e.interceptMessages(m, node, how)
+	e.interceptMessages(m, how)
 	e.interceptWrites()
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))

@@ -73,15 +73,28 @@ func (x *indexAdapter) Get(key []byte, revision int64) (modified, created mvcc.R
 func (x *indexAdapter) Range(key, end []byte, revision int64, limit int, countAll bool) (
 	keys [][]byte, modified, created []mvcc.Revision, versions []int64, count int,
 ) {
+	if end == nil {
+		return x.rangeOfOne(key, revision)
+	}
 	count = x.visit(key, end, revision, limit, countAll, func(name []byte, s keyState) {
-		if end == nil {
-			keys = append(keys, key)
-		} else {
-			keys = append(keys, keyOf(name))
-		}
+		keys = append(keys, keyOf(name))
 		modified, created, versions = append(modified, s.at()), append(created, mvcc.Revision{Main: s.created}), append(versions, s.version)
 	})
 	return keys, modified, created, versions, count
+}
+
+// rangeOfOne allocates once, since every member asks this for each condition of each swap.
+func (x *indexAdapter) rangeOfOne(key []byte, revision int64) (keys [][]byte, modified, created []mvcc.Revision, versions []int64, count int) {
+	s, found := x.find(key, revision)
+	if !found {
+		return nil, nil, nil, nil, 0
+	}
+	one := &struct {
+		key               [1][]byte
+		modified, created [1]mvcc.Revision
+		version           [1]int64
+	}{[1][]byte{key}, [1]mvcc.Revision{s.at()}, [1]mvcc.Revision{{Main: s.created}}, [1]int64{s.version}}
+	return one.key[:], one.modified[:], one.created[:], one.version[:], 1
 }
 
 func (x *indexAdapter) Revisions(key, end []byte, revision int64, limit int, countAll bool) (modified []mvcc.Revision, count int) {

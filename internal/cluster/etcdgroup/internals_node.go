@@ -175,6 +175,16 @@ func (n *lockedNode) roleOf(follower uint64) role {
 	return roleAmong(inStep, len(n.config.Voters[0]), follower)
 }
 
+// brief is Status without the followers' progress. It is for each read, which has no use for that.
+func (n *lockedNode) brief() raft.Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopped {
+		return raft.Status{}
+	}
+	return raft.Status{BasicStatus: n.raw.BasicStatus(), Config: n.config}
+}
+
 func (n *lockedNode) Ready() <-chan raft.Ready {
 	_ = n.do(func() {}) // The first is what the node has started with.
 	return n.ready

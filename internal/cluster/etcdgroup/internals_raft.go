@@ -18,7 +18,7 @@ import (
 // etcd starts its transport before it can be stopped. That one hears nothing meanwhile, since no member grants it a stream.
 
 // interceptMessages must be called before the server starts.
-func (e *engine) interceptMessages(m *Member, node *lockedNode, how startOptions) {
+func (e *engine) interceptMessages(m *Member, how startOptions) {
 	server, slot := e.EtcdServer, transportOf(e.EtcdServer)
 	stopped := (*slot).(*rafthttp.Transport)
 	stopped.Stop()
@@ -43,7 +43,7 @@ func (e *engine) interceptMessages(m *Member, node *lockedNode, how startOptions
 		}
 	}
 	e.sender = &sender{
-		Transporter: &coalescer{Transporter: e.transport, roleOf: node.roleOf, held: map[uint64]*raftpb.Message{}},
+		Transporter: &coalescer{Transporter: e.transport, roleOf: e.node.roleOf, held: map[uint64]*raftpb.Message{}},
 		guard:       guard, mark: how.mark, keeper: e.keeper, dozer: e.dozer, creds: m.host.creds,
 		applied: server.AppliedIndex, distrusted: &m.distrusted, pausable: e.transport,
 	}

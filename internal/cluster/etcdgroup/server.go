@@ -3,7 +3,6 @@ package etcdgroup
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -150,7 +149,7 @@ type Leadership struct {
 // value on a member that cannot make the statement, whose caller must use ReadIndex.
 func (s *Server) Leadership(ctx context.Context, timeout time.Duration) (Leadership, error) {
 	applied, appliedTerm := s.e.AppliedIndex(), s.e.appliedTerm()
-	status := s.e.raft.Status()
+	status := s.e.node.brief()
 	if knowsCommitted(status, appliedTerm) && applied < status.GetCommit() {
 		select {
 		case <-s.e.ApplyWait(status.GetCommit()):
@@ -159,12 +158,12 @@ func (s *Server) Leadership(ctx context.Context, timeout time.Duration) (Leaders
 		case <-ctx.Done():
 			return Leadership{}, ErrBehind
 		}
-		status = s.e.raft.Status() // Those entries may have changed the voters.
+		status = s.e.node.brief() // Those entries may have changed the voters.
 	}
 	if !knowsCommitted(status, appliedTerm) {
 		return Leadership{}, nil
 	}
-	return Leadership{status.GetTerm(), slices.Collect(maps.Keys(status.Config.Voters[0]))}, nil
+	return Leadership{status.GetTerm(), status.Config.Voters[0].Slice()}, nil
 }
 
 // knowsCommitted reports whether a member leads a simple majority, and knows what is committed. It does not know
