@@ -9,5 +9,5 @@
 - **Tests.** `TestAShardThatAnswersTooLateOnFullCoresIsOverloadedUnlessItIsDead`, `TestAPushIsToldOfAnOverloadedShardAndNotToFetchFirst`,
   `TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot`, `TestUnderStrainASlowQueueHasNotStalled`, `TestUnderStrainALongerPauseIsWaitedOutAndOverloadStillRefused` and `TestSlowDisksAreStrainOnlyIfMostPeersHaveThem`.
 - **Still open.** That cost breaks the promise of 4 s, for a shard whose members answer.
-- **A silent shard** used to get up to 9 s, since the silence that counts as dead stretched too. That now stretches only to 3.2 s. The longer wait protected no one,
-  as a link that is silent for 4 s is dropped, and its peer is then down. The test is `TestACallGivesUpOnASilentShardAfterFourSeconds`.
+- **A silent shard** used to get up to 9 s, since the silence that counts as dead stretched too. That now stretches only to 4 s, at which a silent link is dropped anyway.
+  A late ping and the next check can add 1.4 s. A bound of 3.2 s avoided that, and was taken back, since overloaded machines do pause for so long. The test is `TestACallGivesUpOnASilentShardAfterFourSeconds`.

@@ -79,8 +79,6 @@ var (
 	Listing time.Duration
 	// ShardDown is how long no member must answer for a shard to be down. It outlasts an election with a split vote.
 	ShardDown time.Duration
-	// ShardSilent is the most that ShardDown stretches to for members that do not even answer pings. It ends before a ShardCall does.
-	ShardSilent time.Duration
 	// ShardCall is how long a read or a swap waits for a shard that has no quorum, or a slot that has no owner.
 	ShardCall time.Duration
 	// Resolve is how long a swap whose outcome is unknown tries to find that out.
@@ -136,7 +134,6 @@ func SetRoundTrip(roundTrip time.Duration) {
 	Listing = 750*ms + 14*extra
 	ShardDown = 1500*ms + 26*extra
 	ShardCall = 4000*ms + 34*extra
-	ShardSilent = ShardCall - 2*Failover
 	Resolve = 5000*ms + 38*extra
 
 	Forward = 400*ms + 8*extra

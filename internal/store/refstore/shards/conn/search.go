@@ -59,7 +59,7 @@ func (s *Shard) hasMajority(alive func(addr string) bool) bool {
 // Patience is how long a call waits for the shard. That stretches under strain, unless most of its members are dead or long silent.
 func (s *Shard) Patience() time.Duration {
 	stretched := timeouts.Stretched(timeouts.ShardCall)
-	silence := min(timeouts.Stretched(timeouts.ShardDown), timeouts.ShardSilent)
+	silence := min(timeouts.Stretched(timeouts.ShardDown), timeouts.ShardCall)
 	answers := func(addr string) bool { return s.Pool.Calls.AliveWithin(addr, silence) }
 	if stretched > timeouts.ShardCall && s.hasMajority(answers) {
 		return stretched

@@ -122,7 +122,7 @@ func TestUnderStrainMembersMayBeSilentForLongerButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := newQuietShard()
 		pool := conn.NewPool(shard, shard)
-		time.Sleep(3200*time.Millisecond - time.Millisecond)
+		time.Sleep(4*time.Second - time.Millisecond)
 		if got := pool.Shard(1).Patience(); got != 24*time.Second || pool.Down(1) {
 			t.Errorf("starved members passed for silent, and got %v", got)
 		}
