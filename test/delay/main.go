@@ -2,6 +2,7 @@
 // round trip. scripts/distant starts it.
 //
 //	delay ROUND_TRIP FRONT=BEHIND...
+//	delay ROUND_TRIP DEVICE             for the packets of a TUN device: see packets_linux.go
 //
 // It relays each front address to the address behind it, at first as fast as it can. SIGUSR1 turns the
 // delay on, and SIGUSR2 turns it off. It says how late it was on average when the delay ends, since on
@@ -33,7 +34,11 @@ func main() {
 
 	var p proxy
 	for _, pair := range os.Args[2:] {
-		front, behind, _ := strings.Cut(pair, "=")
+		front, behind, isPair := strings.Cut(pair, "=")
+		if !isPair {
+			go func() { log.Fatal(p.reflect(pair)) }()
+			continue
+		}
 		listener, err := net.Listen("tcp", front)
 		if err != nil {
 			log.Fatal(err)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -66,14 +67,18 @@ func (p *proxy) relay(near net.Conn, behind string) {
 	}
 	defer far.Close()
 	var flows sync.WaitGroup
-	flows.Go(func() { p.carry(near, far) })
-	flows.Go(func() { p.carry(far, near) })
+	for from, to := range map[net.Conn]net.Conn{near: far, far: near} {
+		flows.Go(func() {
+			p.carry(from, to, maxPieces)
+			_ = to.(*net.TCPConn).CloseWrite() // it may be closed already
+		})
+	}
 	flows.Wait()
 }
 
-// carry copies one direction of a connection, until it ends.
-func (p *proxy) carry(from, to net.Conn) {
-	wire := make(chan piece, maxPieces)
+// carry copies one direction of a connection, until it ends. So many reads at most are on their way.
+func (p *proxy) carry(from io.ReadCloser, to io.Writer, most int) {
+	wire := make(chan piece, most)
 	go func() {
 		defer close(wire)
 		buffer := make([]byte, readBytes)
@@ -94,7 +99,6 @@ func (p *proxy) carry(from, to net.Conn) {
 			from.Close() // which ends the reader
 		}
 	}
-	_ = to.(*net.TCPConn).CloseWrite() // it may be closed already
 }
 
 // sleepUntil leaves the last stretch to the kernel. Go's timers alone would add about a millisecond to
