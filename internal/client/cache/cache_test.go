@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/test/simulation/network"
 )
@@ -49,6 +51,25 @@ func TestEachCommandTakesFewLongTrips(t *testing.T) {
 		}
 		if trips, _ := s.cloneRightly(s.Cluster.Record("refs/heads/small").Tip); trips != 2 {
 			t.Errorf("its fetch took %d trips", trips)
+		}
+	})
+}
+
+func TestAShallowCloneIsWarmToo(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		files := pushtest.Files{"large": noise(largeBytes)} // The snapshot leaves it out.
+		for i := range 300 {
+			files[fmt.Sprint("small/", i)] = noise(2000)
+		}
+		tip := s.Client.Commit(files, s.First)
+		s.Cluster.Push(pushtest.Trunk, tip, s.Client.Pack(tip, s.First))
+		s.Cluster.Snapshot()
+		request := encode((&protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1, Done: true}).Write)
+		var cold, warm []byte
+		cold, _ = readAll(s.open(cached, s.token, http.MethodPost, "git-upload-pack", request))
+		_, carried := s.cost(func() { warm, _ = readAll(s.open(cached, s.token, http.MethodPost, "git-upload-pack", request)) })
+		if len(cold) < largeBytes || len(warm) < largeBytes || carried > largeBytes/500 {
+			t.Errorf("it got %d bytes and then %d, of which %d crossed the link", len(cold), len(warm), carried)
 		}
 	})
 }

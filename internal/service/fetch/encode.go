@@ -87,6 +87,8 @@ func (s *sender) writeEncoded(ctx context.Context, e *encoding) error {
 	switch {
 	case err != nil:
 		return err
+	case entry == nil && e.isCopied(stored) && s.recipe != nil:
+		return s.recipe.Name(stored.Pack.Location(), stored.Offset, stored.End)
 	case entry == nil && e.isCopied(stored):
 		return stored.Copy(ctx, s.out)
 	case entry == nil:

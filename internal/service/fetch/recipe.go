@@ -19,14 +19,14 @@ func (p *plan) isWorthRecipe(roomBytes int64) bool {
 		pieces += len(p.spill.sizes) * batchPacks
 	}
 	isBounded := p.encodedBytes+recipe.MostBytes(pieces, p.copiedBytes) <= roomBytes && p.objects <= math.MaxUint32
-	return p.copiedBytes > minRecipeBytes && p.links == nil && isBounded
+	return p.copiedBytes+p.encodedBytes > minRecipeBytes && p.links == nil && isBounded
 }
 
 // writeRecipe names the stored runs of a plan, and writes the rest. It reads only what is too small to name.
 func (x *exchange) writeRecipe(ctx context.Context, p *plan) error {
 	steps := x.request.Recipes.NewWriter(ctx, x.band, recipe.Order{
 		Grant:       recipe.Grant{Repo: x.request.Repo.ID, Holder: x.request.Credential},
-		StoredBytes: p.copiedBytes, ChecksumBytes: p.format.Size(), Flush: x.flush,
+		StoredBytes: p.copiedBytes + p.encodedBytes, ChecksumBytes: p.format.Size(), Flush: x.flush,
 	})
 	packfile.NewWriter(p.format, steps, uint32(p.objects)) // for its header
 	s := sender{out: steps, recipe: steps, prefetcher: prefetcher{encoder: x.encoder}}

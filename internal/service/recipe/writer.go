@@ -32,7 +32,7 @@ func MostBytes(ranges int, storedBytes int64) int64 {
 // Order describes an answer.
 type Order struct {
 	Grant
-	// StoredBytes is about how much will be named, and ChecksumBytes is the size of the hash that the cache is to append.
+	// StoredBytes is the most that will be named, and ChecksumBytes is the size of the hash that the cache is to append.
 	StoredBytes   int64
 	ChecksumBytes int
 	// Flush sends all that has been written to the band.
