@@ -29,7 +29,8 @@ const capabilitiesLife = 7 * 24 * time.Hour
 // noteCache takes what a cache says of a Git request, and says whether it may repeat the answer.
 func (x *exchange) noteCache(r *http.Request, answer http.Header) {
 	x.cacheRoom, _ = strconv.ParseInt(r.Header.Get(recipe.RoomHeader), 10, 64) // With none, it gets plain answers.
-	if hasOnlyCapabilities := x.op == opAdvertiseFetch && protocol.Version(r.Header.Get("Git-Protocol")) == 2; hasOnlyCapabilities {
+	hasOnlyCapabilities := x.op == opAdvertiseFetch && protocol.Version(r.Header.Get("Git-Protocol")) == 2
+	if hasOnlyCapabilities && !x.Repo.FormatUnsettled { // They name the object format.
 		life := capabilitiesLife
 		if !x.Who.Expires.IsZero() {
 			life = min(life, x.Who.Expires.Sub(clock.Now()))
