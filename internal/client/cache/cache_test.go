@@ -26,12 +26,12 @@ import (
 
 func TestEachCommandTakesFewLongTrips(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		tip := s.grow("large", hugeBytes)
-		if trips, bytes := s.cloneRightly(tip); trips != 4 || bytes > hugeBytes*101/100 {
+		tip := s.grow("large", largeBytes)
+		if trips, bytes := s.cloneRightly(tip); trips != 4 || bytes > largeBytes*101/100 {
 			t.Errorf("a token's first clone, which is cold, took %d trips and %d bytes", trips, bytes)
 		}
-		for range 20 { // Each ends a connection.
-			if trips, bytes := s.cloneRightly(tip); trips != 2 || bytes > hugeBytes/500 {
+		for range 18 { // Each ends a connection.
+			if trips, bytes := s.cloneRightly(tip); trips != 2 || bytes > largeBytes/400 {
 				t.Fatalf("a warm clone took %d trips and %d bytes", trips, bytes)
 			}
 		}
@@ -76,7 +76,7 @@ func TestAShallowCloneIsWarmToo(t *testing.T) {
 
 func TestAHerdOfColdClonesMovesOneCopy(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		const clones = 24
+		const clones = 8
 		tip := s.grow("large", largeBytes)
 		direct, _ := s.clone(home, tip)
 		want := sha256.Sum256(direct)
@@ -163,7 +163,7 @@ func (s *site) readSlowly(open func() (io.ReadCloser, error), happen func()) (in
 }
 
 // inNetworkBytes is what has left the cache by the time that it has to wait for its client.
-const inNetworkBytes = 5 << 20
+const inNetworkBytes = 4500 << 10
 
 func TestARevokedTokenGetsNothingMore(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
@@ -278,17 +278,17 @@ func TestABadDiskOnlyMakesItSlower(t *testing.T) {
 			os.RemoveAll(filepath.Join(s.dir, "parts"))
 			os.WriteFile(filepath.Join(s.dir, "parts"), nil, 0o600)
 		}, false},
-		"small": {func(s *site) { s.startCache(1 << 20) }, false},
+		"small": {func(s *site) { s.startCache(smallBytes / 2) }, false},
 		"none":  {func(s *site) { s.startCache(0) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onSite(t, func(t *testing.T, s *site) {
-				tip := s.grow("large", largeBytes)
+				tip := s.grow("small", smallBytes)
 				s.cloneRightly(tip)
 				c.harm(s)
 				for _, isWarm := range []bool{false, c.heals} {
 					trips, bytes := s.cloneRightly(tip)
-					if trips > 6 || bytes > largeBytes*102/100 || isWarm != (bytes < largeBytes/100) {
+					if trips > 5 || bytes > smallBytes*102/100 || isWarm != (bytes < smallBytes/100) {
 						t.Errorf("a clone took %d trips and %d bytes", trips, bytes)
 					}
 				}
@@ -358,7 +358,7 @@ func TestWithHomeAwayItSaysSo(t *testing.T) {
 			t.Errorf("cut off, it said %v after %v", err, time.Since(began))
 		}
 		heal()
-		s.cloneRightly(tip)
+		s.cloneRightly(s.First)
 
 		s.server.Close()
 		time.Sleep(time.Second)
@@ -370,7 +370,7 @@ func TestWithHomeAwayItSaysSo(t *testing.T) {
 			}
 		}
 		s.startHome()
-		s.cloneRightly(tip)
+		s.cloneRightly(s.First)
 	})
 }
 

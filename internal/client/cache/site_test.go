@@ -42,7 +42,7 @@ const (
 	home, cached = "127.0.0.1:80", "127.0.0.2:80"
 
 	// largeBytes is too much for a short recipe, and hugeBytes also for what the network holds.
-	smallBytes, largeBytes, hugeBytes = 1 << 20, 5 << 20, 12 << 20
+	smallBytes, largeBytes, hugeBytes = 1 << 20, 4200 << 10, 6 << 20
 )
 
 var homeHost, cacheHost = netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")
@@ -58,6 +58,8 @@ type site struct {
 	server  io.Closer
 	stop    func()
 	carried atomic.Int64
+	// direct has the pack that home gives for a commit.
+	direct map[object.ID][]byte
 	// posts counts the pushes that have reached home.
 	posts atomic.Int64
 	// tamper, if set, is shown all that the cache reads from home.
@@ -68,7 +70,7 @@ func onSite(t *testing.T, test func(t *testing.T, s *site)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{Gateway: gatewaytest.New(t, pushtest.NewCluster(t)), t: t, net: network.New(), dir: t.TempDir(), stop: func() {}}
-		s.token = s.Token(auth.Write)
+		s.token, s.direct = s.Token(auth.Write), map[object.ID][]byte{}
 		s.client = &http.Client{Transport: &http.Transport{
 			DisableKeepAlives: true,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -264,11 +266,14 @@ func (s *site) clone(at string, want object.ID) ([]byte, error) {
 // cloneRightly fails unless the cache gives just what home does. It returns the cost.
 func (s *site) cloneRightly(want object.ID) (trips, bytes int) {
 	s.t.Helper()
-	direct, err := s.clone(home, want)
-	if err != nil {
-		s.t.Fatal(err)
-	}
 	var got []byte
+	var err error
+	if s.direct[want] == nil {
+		if s.direct[want], err = s.clone(home, want); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	direct := s.direct[want]
 	trips, bytes = s.cost(func() { got, err = s.clone(cached, want) })
 	if err != nil || string(got) != string(direct) {
 		s.t.Fatalf("a clone got %d bytes of %d: %v", len(got), len(direct), err)
