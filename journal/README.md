@@ -85,6 +85,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [partial-and-shallow-pulls](partial-and-shallow-pulls.md): Cheap pulls in partial and shallow clones.
 - [large-histories](large-histories.md): What changes when pack indexes outgrow the cache.
 - [pack-links](pack-links.md): One link for `packfile-uris`, served by gateways.
+- [distant-cache](distant-cache.md): A cache that is no member, and the round trips that real clients wait for.
 - [no-index](no-index.md): Where the index's other entries went, and how its files are read once.
 - [stale-copies](stale-copies.md): A cached copy of trunk's record that outlived its packs.
 
