@@ -44,6 +44,25 @@ In an earlier run the host took cores away, and every variant cost 31 to 39 ms.
 A shard took only 18 pushes a second there, which leaves a spare follower little to gather. Yielding gave a third of what lingering does, and was not kept.
 On loopback a packet is nearly free, so lingering saves no CPU.
 
+### As built
+
+Four clusters of six nodes ran side by side, each on six cores, with 6,700 branches. They took 250 units a second, and then as many as 96 clients could send. Each cell has three runs,
+and the host took cores away in the first two. The last three columns also have [names in the log](names-in-the-log.md), which makes fewer calls and more entries, so compare those with each other.
+
+| | `f764fac7` | No spare follower | No lingering | With both |
+|---|---|---|---|---|
+| At 250 a second: packets | 81, 78, 93 | 71, 74, 89 | 76, 73, 85 | 73, 74, 85 |
+| CPU, ms | 20.3, 18.6, 20.0 | 19.5, 18.6, 19.3 | 20.0, 18.6, 19.3 | 19.6, 18.6, 19.5 |
+| Push p99, ms | 224, 219, 108 | 203, 205, 108 | 185, 178, 85 | 191, 164, 87 |
+| Saturated: packets | 60, 54, 54 | 24, 22, 21 | **46, 43, 42** | **24, 22, 22** |
+| CPU, ms | 17.9, 13.5, 13.0 | 16.5, 12.6, 11.8 | 15.9, 12.3, 11.8 | 16.1, 12.4, 11.6 |
+| Push p99, ms | 669, 449, 411 | 636, 449, 376 | 593, 458, 411 | 593, 467, 391 |
+| Syncs of the log for each entry | 2.9, 2.9, 3.0 | **2.9, 2.9, 3.0** | 2.2, 2.3, 2.2 | **2.3, 2.3, 2.2** |
+
+**Lingering halves the packets of a saturated cluster,** and does nothing below that. More nodes have quieter links, so they gain less.
+**A spare follower saves a quarter of the syncs, but only 2% of the CPU,** where an unsafe trial had suggested up to 14%. One entry in twenty was overdue.
+We had feared a longer tail, and at the fixed rate it was shorter.
+
 ## Not done
 
 - **Contexts and timers** are 4% of the profile of 24 machines, and no caller has over 0.3%.
