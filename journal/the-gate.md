@@ -63,3 +63,42 @@ profile showed no one hot function. On nodes of one core the aim is missed. Earl
 
 **What is left.** At five times the peak of plain HTTP, accepting, challenging and refusing take about half of a core, and nothing paces them. A handshake that is shed gets no 429, so Git does not retry it.
 What a large push costs the nodes that take its copies passes no gate. Timeouts for peers still stretch, since a gate cannot help when other programs take the cores.
+
+## The second round
+
+**The problem.** On [24 machines at the whole target](where-the-time-goes.md), 200 to 1,100 requests waited for a node's permits while 25 to 40% of its cores idled. The permits had narrowed, since
+requests took 250 ms. Others waited in their credential's window: in a test, steady load whose requests went from 5 to 80 ms had a p99 of 3 s.
+
+**What changed.** Permits narrow at 750 ms. While cores idle, a window opens for its credential's [usual rate](../internal/support/admit/usual.go), and that test's p99 is under 0.2 s. Long work rests beside short requests.
+A backlog [counts those who wait for their shards](bugs/slow-shards-shed-no-advertisement.md), and stands even if it grows with pauses. That last change came after the figures, when a slower first advertisement
+moved a pause into a test's flood. Neither of the first two has been measured on separate machines.
+
+The commands are as above, over HTTP, with `SECONDS_EACH=7`. Before is `f764fac7`. After is the server at `cb10fe4c`, less a few commits; it has other changes too, and its peak was a sixth higher.
+
+| | Before | After |
+|---|---|---|
+| % of the peak at twice it; push p99, s | 140, 118, 126; 3.4, 0.6, 1.2 | 129, 129, 126; 0.7, 0.6, 0.5 |
+| At five times | 118, 91, 95; 2.4, 2.2, 1.2 | 93, 91, 73; 0.9, 1.2, 2.1 |
+| A bystander's p99, ms: alone; beside the herd | 27, 46, 20; 191, 158, 132 | 21, 26, 29; 245, 314, 166 |
+| The herd's longest wait, s | 9.5, 8.5, 7.3 | 3.7, 5.1, 2.6 |
+| Alone; beside large pushes | 52, 24, 18; 35, 357, 88 | 26, 60, 25; 82, 62, 36 |
+| Alone; beside 200 racers | 32, 21, 22; 183, 65, 82 | 23, 26, 23; 75, 56, 72 |
+
+The shares at five times were already above the first round's 37 to 64%, so they show no gain. Beside the herd a bystander fares somewhat worse, and the herd is served sooner.
+The large pushes did not always overlap the measured time, and how much their rests slow them was not recorded.
+
+| Tried, in three runs each | Result |
+|---|---|
+| A usual rate over 0.75 s, for which a window always had room (`137983dc`) | A herd takes over a second to be accepted, and so passed for steady: the p99 beside it was 0.4 to 1.5 s. At twice the peak the p99 was 2 to 6 s. Taken out in `cb10fe4c`. |
+| Rests for long work of none, once and thrice a round | Beside large pushes: 21, 161, 247 ms; 26, 85, 50; 30, 69, 35. The last two also had smaller windows. We chose twice. |
+| One turn a round, with the smallest windows | 25, 54, 224 ms beside large pushes, and in one run a herd was shed. |
+| Sixteen turns | 54 to 75% at five times the peak, against 71 to 104%. |
+
+**The queues.** Two went, with the count of hot keys, and long work got one. The node's permits stay: with permits for each shard alone, every gateway could send each slow shard its whole share.
+The stretched timeouts stay too. They are for slow disks and for cores that other programs take, and the gate sees neither.
+
+**The mirror clone that stalled** was probably not the gate's doing. That test ran for 15 minutes with the race detector at a load of 200, and was stopped before its clone. Of 48,543 slow requests,
+none had waited over 0.16 s for its turns, while one scan at the leader took up to 23 s. Each fetch of an absent id made some 16 searches, a scan and up to 140 swaps there.
+
+**The log of slow requests** notes nothing in a request's first 5 ms, so a fast one allocates nothing for it. Its pace goes by credential, since a herd's own lines would hide its victims'.
+It has the gateway's view alone: a leader's time is one figure. Its first find was [a long listing](bugs/long-listing-passes-for-a-silent-shard.md).

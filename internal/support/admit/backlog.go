@@ -11,9 +11,10 @@ import "time"
 const (
 	longQueue = 32
 	// A queue grows in a trendSpan if more join it than are served, by over one in growthShare. That leaves out the noise of
-	// clients who each wait for their last answer. It stands once it has grown in standingSpans in a row.
-	trendSpan                  = time.Second
-	growthShare, standingSpans = 16, 3
+	// clients who each wait for their last answer. It stands once it has grown in standingSpans in a row, or has
+	// as often grown past its peak by one in peakShare, with pauses in which it did not fall by half.
+	trendSpan                             = time.Second
+	growthShare, peakShare, standingSpans = 16, 8, 3
 	// A queue of fewer than minStanding costs little, however slowly it moves.
 	minStanding = 256
 
@@ -32,6 +33,8 @@ type trend struct {
 	began          time.Time
 	joined, served int
 	grownSpans     int
+	// peak is its greatest length, which has risen in so many spans.
+	peak, peakSpans int
 	// upstream is how many waited in its subqueues at the last review.
 	upstream int
 	// shedAt is when the queue began to stand, or has last refused someone for that.
@@ -66,7 +69,15 @@ func (b *backlog) review(upstream int, refuse func(*waiter)) {
 		if b.grows() {
 			next.grownSpans = b.grownSpans + 1
 		}
-		if next.grownSpans >= standingSpans && b.len+upstream >= minStanding {
+		length := b.len + upstream
+		isNewPeak := b.grows() && length > b.peak+b.peak/peakShare
+		if isNewPeak {
+			next.peak, next.peakSpans = length, b.peakSpans+1
+		} else if length >= b.peak/2 {
+			next.peak, next.peakSpans = b.peak, b.peakSpans
+		}
+		keepsGrowing := next.grownSpans >= standingSpans || isNewPeak && next.peakSpans >= standingSpans
+		if keepsGrowing && length >= minStanding {
 			next.shedAt = now
 		}
 		b.trend = next

@@ -338,3 +338,21 @@ func TestOneCredentialsLongWorkHasTheCoreAloneAndHalfInCompany(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogThatGrowsWithPausesStillStands(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		var waves []*tally
+		for range 4 {
+			waves = append(waves, s.offer("flood", 4*capacity, 500*time.Millisecond))
+			time.Sleep(2 * time.Second)
+		}
+		refused := 0
+		for _, wave := range waves {
+			wave.commands.Wait()
+			refused += wave.refused
+		}
+		if refused < capacity {
+			t.Errorf("%d were refused", refused)
+		}
+	})
+}

@@ -70,7 +70,7 @@ func (g *Gate) adjustWindow(credential string, usual int, took time.Duration) {
 			g.latest, g.sharedAt = credential, time.Now()
 		}
 		if inBurst { // It grows by what drains from the handshakes, and is no overload.
-			at.waiting.grownSpans = 0
+			at.waiting.grownSpans, at.waiting.peakSpans = 0, 0
 		}
 		w, waiting := &at.window, at.waiting.len
 		isModest := at.running+waiting <= w.modest
