@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,12 +12,12 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// censusOfAll asks the shards that own some slots, several at a time, and returns the slots that they covered. A shard
+// censusOfAll asks the shards that own some slots, several at a time, and returns the watermarks of the slots that they covered. A shard
 // that fails holds up no other.
 func censusOfAll(
 	ctx context.Context, refs refstore.Store, state *cluster.State, q refstore.CensusQuery, visit func([]refstore.Holding) error,
-) (covered cluster.SlotSet, failure error) {
-	owners := map[cluster.ShardID]bool{}
+) (covered map[cluster.Slot]refstore.Fence, failure error) {
+	owners, covered := map[cluster.ShardID]bool{}, map[cluster.Slot]refstore.Fence{}
 	for slot := range q.Slots.All {
 		owners[state.Owners[slot]] = true
 	}
@@ -32,36 +31,7 @@ func censusOfAll(
 			failure = errors.Join(failure, err)
 			return
 		}
-		for slot := range watermarks {
-			covered.Add(slot)
-		}
-	})
-	return covered, failure
-}
-
-// slotsPerLot are paged through one after another by censusInLots.
-const slotsPerLot = 128
-
-// censusInLots is censusOfAll for a caller whom others wait for. On a busy cluster each page queues behind requests, so it
-// has several under way.
-func censusInLots(
-	ctx context.Context, refs refstore.Store, state *cluster.State, q refstore.CensusQuery, visit func([]refstore.Holding) error,
-) (covered cluster.SlotSet, failure error) {
-	lots := slices.Collect(slices.Chunk(slices.Collect(q.Slots.All), slotsPerLot))
-	var mu sync.Mutex
-	inParallel(ctx, len(lots), lots, func(slots []cluster.Slot) {
-		lot := q
-		lot.Slots = cluster.SlotSet{}
-		for _, slot := range slots {
-			lot.Slots.Add(slot)
-		}
-		part, err := censusOfAll(ctx, refs, state, lot, visit)
-		mu.Lock()
-		defer mu.Unlock()
-		for slot := range part.All {
-			covered.Add(slot)
-		}
-		failure = cmp.Or(failure, err)
+		maps.Copy(covered, watermarks)
 	})
 	return covered, failure
 }

@@ -91,7 +91,7 @@ func (d *Drains) requireUnneeded(ctx context.Context, id cluster.NodeID, leftBef
 		}
 		return nil
 	})
-	if err == nil && covered != q.Slots {
+	if err == nil && len(covered) < cluster.Slots {
 		err = errSlotsMigrated
 	}
 	return hasForsaken, err

@@ -112,7 +112,7 @@ type passOutcome struct {
 }
 
 // pass takes the census of the slots that are due, strikes off those that are in order, and repairs the others.
-// What it cannot repair is left to a later scan, unless the redundancy check is waiting for it.
+// What it cannot repair is left to a later scan, unless the redundancy check or a leaving node is waiting for it.
 func (r *repairer) pass(ctx context.Context) (outcome passOutcome, failure error) {
 	r.progress.reset()
 	lots := slices.Collect(slices.Chunk(r.due(r.Catalog.State()), slotsPerCensus))
@@ -211,10 +211,13 @@ func (lot *repairLot) repair(ctx context.Context) {
 	lot.copying.Lock()
 	repaired := lot.repairAll(ctx, lot.fixes)
 	lot.copying.Unlock()
-	var failed cluster.SlotSet
+	var failed, undrained cluster.SlotSet
 	for _, fix := range lot.fixes {
 		if fix.failure != nil {
 			failed.Add(fix.pack.Name.Slot)
+		}
+		if fix.failure != nil && slices.ContainsFunc(fix.pack.Nodes, func(id cluster.NodeID) bool { return lot.state.Nodes[id].Leaving }) {
+			undrained.Add(fix.pack.Name.Slot) // It may have enough copies, and then no check brings the repairer back.
 		}
 		if !lot.hasMoved(&fix) {
 			lot.awaitMove(fix.pack.Name)
@@ -224,7 +227,7 @@ func (lot *repairLot) repair(ctx context.Context) {
 			lot.doubt(ctx, fix.pack.Name, cmp.Or(fix.failure, obstacles[refstore.Needed]))
 		}
 	}
-	if repaired > 0 {
+	if lot.request(undrained); repaired > 0 {
 		lot.request(failed)
 	}
 	lot.fixes, lot.repaired = nil, lot.repaired+repaired

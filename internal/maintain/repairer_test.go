@@ -161,6 +161,37 @@ func TestDrainingALineTakesTwoSwapsHoweverManyItsPacks(t *testing.T) {
 	}
 }
 
+// refusesToDrop fails each swap that would take the first node off a record, while it is set.
+type refusesToDrop struct {
+	*refstore.Memory
+	set *atomic.Bool
+}
+
+func (s refusesToDrop) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	step := txn.Steps[0]
+	r, err := refdb.Decode(refstore.Entry{Key: step.Key, Version: refstore.Absent + 1, Value: step.Put})
+	if s.set.Load() && err == nil && r.Line != nil && !slices.Contains(r.Line.Packs[0].Nodes, 1) {
+		return 0, refstore.ErrUnavailable
+	}
+	return s.Memory.Swap(ctx, txn)
+}
+
+func TestADrainWhoseLastSwapFailsWaitsForNoScan(t *testing.T) {
+	f := newFarm(t, "abc")
+	refs := refusesToDrop{f.Refs, new(atomic.Bool)}
+	refs.set.Store(true)
+	f.owner.ObjectDB, f.owner.Disks = f.Gateway(refs, f.nodes.Packs).Store, oneSpare{f.nodes.Packs}
+	f.nodes.Add("a")
+	f.change(1, func(n *cluster.Node) { n.Leaving = true })
+	f.beginCheck()
+	passUntil := func(what string, holds func() bool) {
+		rpctest.Eventually(t, what, func() bool { _, _ = f.repairer.pass(t.Context()); return holds() })
+	}
+	passUntil("every pack has enough copies", f.checked)
+	refs.set.Store(false)
+	passUntil("the node is drained", func() bool { return !f.lists(1) })
+}
+
 func TestAScanDoesNotWaitForAllPinsToExpire(t *testing.T) {
 	defer func(usual int) { removalsPerBatch = usual }(removalsPerBatch)
 	removalsPerBatch = 1

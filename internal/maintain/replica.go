@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,9 @@ const rebuildPatience, wipedPatience = 3 * time.Second, 20 * time.Second
 // A rebuild looks so often at the slots that were moving, or whose packs were. A slot has no owner while it is handed over.
 const maxFollowUps, followUpPause = 10, 200 * time.Millisecond
 
+// slotsPerLot are paged through one after another.
+const slotsPerLot = 128
+
 // ReplicaRebuild has a pack node that has just started fetch the packs that the census expects of it and that it
 // lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
 // it has been done.
@@ -42,7 +46,9 @@ type ReplicaRebuild struct {
 	epoch  cluster.Epoch
 	fenced bool
 	// done has the slots in which the node has lacked nothing since then.
-	done               cluster.SlotSet
+	done cluster.SlotSet
+	// compared has, for each slot, an epoch before which the node lacks nothing. It was the slot's watermark, so no writer can add to those.
+	compared           [cluster.Slots]cluster.Epoch
 	slotsDone, fetched atomic.Int64
 }
 
@@ -62,13 +68,13 @@ func (b *ReplicaRebuild) Progress() cluster.RebuildProgress {
 
 // Run fails unless the node has all its packs. The next Run then looks only at the slots that are left.
 func (b *ReplicaRebuild) Run(ctx context.Context) error {
-	unfenced := b.fence(ctx)
 	failed := map[packstore.Name]bool{}
+	unfenced := b.fence(ctx, failed)
 	for range maxFollowUps {
 		pass := &rebuildPass{ReplicaRebuild: b, failed: failed}
 		err := pass.run(ctx)
 		if b.done == cluster.AllSlots() {
-			b.done = cluster.SlotSet{}
+			b.done, b.compared = cluster.SlotSet{}, [cluster.Slots]cluster.Epoch{}
 			return nil
 		}
 		if err != nil || !pass.overtaken {
@@ -80,11 +86,12 @@ func (b *ReplicaRebuild) Run(ctx context.Context) error {
 }
 
 // fence stops the writers that counted a copy which the disk may have lost, and that have yet to swap. Their
-// packs would escape the census, and be published with fewer copies than a quorum (I2). They write again.
+// packs would escape the census, and be published with fewer copies than a quorum (I2). They write again. While it
+// gives running writers their time, it makes a first pass, which leaves the next only the latest packs.
 //
 // Each call gives up soon on a group that is down, since the copying need not wait for it. They share no timeout, which
 // on full cores they would miss every time.
-func (b *ReplicaRebuild) fence(ctx context.Context) error {
+func (b *ReplicaRebuild) fence(ctx context.Context, failed map[packstore.Name]bool) error {
 	if b.fenced {
 		return nil
 	}
@@ -97,7 +104,10 @@ func (b *ReplicaRebuild) fence(ctx context.Context) error {
 		}
 		b.epoch = epoch
 	}
-	err := FenceWriters(ctx, b.Refs, b.epoch)
+	raised := make(chan error, 1)
+	go func() { raised <- FenceWriters(ctx, b.Refs, b.epoch) }()
+	_ = (&rebuildPass{ReplicaRebuild: b, failed: failed}).run(ctx) // The next meets the same failure.
+	err := <-raised
 	b.fenced = err == nil
 	return err
 }
@@ -118,19 +128,42 @@ type rebuildPass struct {
 }
 
 func (p *rebuildPass) run(ctx context.Context) error {
-	state := p.Catalog.State()
-	q := refstore.CensusQuery{Node: p.Self, Slots: new(cluster.AllSlots()).Without(p.done), Kept: state.KeptBy(p.Self)}
-	covered, err := censusInLots(ctx, p.Refs, state, q, func(page []refstore.Holding) error { return p.compare(ctx, page) })
+	state, left := p.Catalog.State(), new(cluster.AllSlots()).Without(p.done)
+	covered, err := p.takeCensus(ctx, state, left)
 	p.fetch(ctx)
-	for slot := range covered.All {
-		isProof := p.fenced && state.Epoch >= p.epoch && ctx.Err() == nil // An older catalog may not have it as a keeper.
-		if isProof && !p.doubtful.Has(slot) {
+	isCurrent := state.Epoch >= p.epoch && ctx.Err() == nil // An older catalog may not have the node as a keeper.
+	for slot, watermark := range covered {
+		switch {
+		case !isCurrent || p.doubtful.Has(slot):
+		case p.fenced:
 			p.done.Add(slot)
+		default:
+			p.compared[slot] = min(watermark.Packs, p.epoch) // It has looked for no lease of a later epoch.
 		}
 	}
 	p.slotsDone.Store(int64(p.done.Len()))
-	p.overtaken = p.overtaken || covered != q.Slots
+	p.overtaken = p.overtaken || len(covered) < left.Len()
 	return cmp.Or(err, ctx.Err())
+}
+
+// takeCensus has several pages under way, since on a busy cluster each queues behind requests.
+func (p *rebuildPass) takeCensus(ctx context.Context, state *cluster.State, of cluster.SlotSet) (covered map[cluster.Slot]refstore.Fence, failure error) {
+	lots, kept := slices.Collect(slices.Chunk(slices.Collect(of.All), slotsPerLot)), state.KeptBy(p.Self)
+	covered = map[cluster.Slot]refstore.Fence{}
+	var mu sync.Mutex
+	inParallel(ctx, len(lots), lots, func(slots []cluster.Slot) {
+		q := refstore.CensusQuery{Node: p.Self, Kept: kept, Since: p.compared[slots[0]]}
+		for _, slot := range slots {
+			q.Slots.Add(slot)
+			q.Since = min(q.Since, p.compared[slot])
+		}
+		part, err := censusOfAll(ctx, p.Refs, state, q, func(page []refstore.Holding) error { return p.compare(ctx, page) })
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(covered, part)
+		failure = cmp.Or(failure, err)
+	})
+	return covered, failure
 }
 
 func (p *rebuildPass) compare(ctx context.Context, page []refstore.Holding) error {

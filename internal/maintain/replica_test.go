@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -67,10 +68,10 @@ func TestAReplicaRebuildFetchesWhatReplacedAReclaimedPack(t *testing.T) {
 			f.compactAway("refs/heads/topic")
 		}
 	}}).Run(t.Context())
-	if total.Load() != cluster.Slots+2 {
+	if total.Load() != 2*cluster.Slots+1 { // One pass comes before the fence, and one after it.
 		t.Errorf("the rebuild looked at %d slots in all", total.Load())
 	}
-	if report := f.check(); err != nil || !slices.Equal(slots, []int{slotsPerLot, 1, 1}) || !report.OK || report.ShortPacks > 0 {
+	if report := f.check(); err != nil || !slices.Equal(slots, []int{slotsPerLot, slotsPerLot, 1}) || !report.OK || report.ShortPacks > 0 {
 		t.Errorf("after looking at %v slots the rebuild ended in %v, and fsck says %+v", slots, err, report)
 	}
 }
@@ -97,6 +98,33 @@ func TestAReplicaRebuildGetsThePacksOfSlotsThatMigrateWhileItScans(t *testing.T)
 	err := f.wipe(migrating{f.Refs, topic.Key.Slot()}).Run(t.Context())
 	if err = errors.Join(err, f.nodes.Packs.Verify(t.Context(), 1, topic.Line.Packs[0].Location)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOnceWritersAreFencedAReplicaRebuildComparesOnlyTheLatestPacks(t *testing.T) {
+	f := newFarm(t, "abc")
+	old := f.Record(trunk).Line.Packs[0].Name
+	f.Refs.Raise(t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
+	late := f.pendingUpdate()
+	var sightings atomic.Int64
+	rebuild := f.wipe(eventful{f.Refs, func(q refstore.CensusQuery) {
+		if q.Slots.Has(old.Slot) && q.Since <= old.Epoch {
+			sightings.Add(1)
+		}
+	}})
+	rebuild.epoch = f.Refs.Advance()
+	rpctest.Eventually(t, "a first pass has compared trunk", func() bool {
+		_ = (&rebuildPass{ReplicaRebuild: rebuild, failed: map[packstore.Name]bool{}}).run(t.Context())
+		return !slices.Contains(rebuild.compared[:], 0)
+	})
+	r, err := f.Store.RefDB.Update(t.Context(), late)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sightings.Store(0)
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { return rebuild.Run(t.Context()) == nil })
+	if err := f.nodes.Packs.Verify(t.Context(), 1, r.Line.Packs[len(r.Line.Packs)-1].Location); err != nil || sightings.Load() > 0 {
+		t.Errorf("it compared an old pack %d times, and its copy of the one that was named since gives %v", sightings.Load(), err)
 	}
 }
 

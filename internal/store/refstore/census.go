@@ -40,11 +40,13 @@ type CensusQuery struct {
 	// Node, if set, leaves out those that cannot be on that node. Of those that name their shard, it has only the slots in Kept.
 	Node cluster.NodeID
 	Kept cluster.SlotSet
+	// Since leaves out the packs of earlier epochs.
+	Since cluster.Epoch
 }
 
 // Chooses reports whether the query asks for a holding.
 func (q *CensusQuery) Chooses(h Holding) bool {
 	isListed := slices.Contains(h.Nodes, q.Node) || h.OnShard() && q.Kept.Has(h.Name.Slot)
 	mayBeThere := q.Node == 0 || h.Need == Unsettled || isListed
-	return mayBeThere && q.Slots.Has(h.Name.Slot)
+	return mayBeThere && h.Name.Epoch >= q.Since && q.Slots.Has(h.Name.Slot)
 }

@@ -25,6 +25,7 @@ func (r *CensusRequest) Fields(c *message.Codec) {
 	for i := range r.Kept {
 		message.Int(c, message.Number(3+len(r.Slots)+i), &r.Kept[i])
 	}
+	message.Int(c, message.Number(3+len(r.Slots)+len(r.Kept)), &r.Since)
 }
 
 // EncodeHolding returns a holding as a row of the census, which sorts by the pack's name.
