@@ -129,6 +129,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [tables](tables.md): Commits, census and owners on each member's disk.
 - [census](census.md): Recovery that does not read every record.
 - [keepers](keepers.md): Small packs follow their shard, so a move swaps no record.
+- [recovery-under-load](recovery-under-load.md): What a start still reads, and how repair is paced.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a backup or a clone, and why positions are no longer renumbered.
 - [fsck-waits](fsck-waits.md): What made `fsck` slow.

@@ -22,3 +22,6 @@ travels without it. A store that was emptied or damaged still says so, and still
 **Not chosen.** To hold the watermark back while a checked swap waits closes the race within one term, but not across a pause.
 
 **Test.** `TestAnEntryIsSentAgainWithoutASideloadThatHasBeenDeleted` deletes one of two sideloads of an uncommitted entry. Before the fix its group stopped for good.
+
+**What is left,** by reasoning. A member that restarts cannot tell a deleted sideload from one that it never kept, and cuts its log there. So if a majority crash within a second of
+committing such an entry, before any disk has noted the commit, its other swaps could be lost. To close that, a disk must put off deleting a pack that an uncommitted entry names.
