@@ -27,6 +27,24 @@ Only the chosen ones were built. The others lost by reasoning.
 `scripts/bench far` gives long trips as the rise in the time of stock Git at 200 ms. `TestEachCommandTakesFewLongTrips` counts them exactly, on a simulated clock:
 one for a listing, two for a push, its fetch or a warm clone, and four for a cold clone by a new token.
 
+These are single runs of Git 2.39, on a machine of 32 cores with a load of 100 to 200. A clone's own work varies by more than a trip there, so its trips are rough.
+The bytes are counts. With `LINK=packets`, TCP's handshake and slow start count too.
+
+| Directly; through the cache | Trips | Trips with `LINK=packets` | Bytes over the link |
+|---|---|---|---|
+| A fetch with nothing new | 3.0; 1.0 | 4.1; 0.9 | 2,045; 1,801 |
+| A push of 20 KB | 3.0; 2.0 | 4.9; 2.0 | 22,629; 22,487 |
+| A fetch after it | 4.0; 2.1 | 6.1; **2.9** | 23,982; 23,866 |
+| A cold clone of 60 MB | 3.9; 1.9 | 21.2; **9.5** | 60.20 MB; 60.23 MB |
+| The same, warm | 4.3; 1.5 | 20.3; about 0 | 60.20 MB; 21,034 |
+| A warm file of 20 MB in LFS | 2.0; 1.9 | 13.9; about 0 | 20.00 MB; 9,169 |
+
+So slow start takes a fetch and a cold clone past their aims of two and five. A run at a load of 380 gave the same bytes, and trips from -2.3 to 12.1, which say nothing.
+In it, 1,000 cold clones of 6 MB at once were all right, and moved 12.1 MB: one copy, and about 6 KB of requests and recipe for each. Fifty of 16 MB moved 16.4 MB.
+A warm clone of depth 1 of this repository moved 6.5 KB of 5 MB.
+
+`make faults ONLY=cached SEED=1` passed in its one run, just before ebd320b7: 31,285 operations, and no violation.
+
 ## Two settings that need no cache
 
 `scripts/bench wall` on a quiet machine: Git 2.56, HTTPS, 20 KB, a link that delays packets by 50 ms. Each is the median of nine, in ms.
