@@ -56,6 +56,12 @@ So on the basic load, whose every fetch is a new name, two copies cost about wha
 | A leader answers a fetch by id from its bundle | It read the record, confirmed that, and planned the pack again. | Two calls, if anyone has just fetched by name |
 | A shared read token's names are written once a second on each node, after a burst of 200 | Only the latest 16 are kept, and no push follows. | Not measured alone |
 
+With no call shared (`TestTheCostOfAPushOnTwelveShardsDoesNotRise`, one window each), a unit took 57 calls on the basic load and 106 on an ordinary day, against bounds of 65 and 134.
+In one run each on a crowded machine, `scripts/bench unit` on an ordinary day went from 62 calls at 135 pushes a second to 44 at 210. A faster run shares more calls, so that overstates the gain.
+One run of `scripts/bench owned` at a load average of 470 missed every push. Another, at 400, missed none and took 17.3 calls at 67 branches. The counts for 1 and 500 branches and for 48 nodes were not taken again.
+
+On 24 machines at half the target, an advertisement went from 81 ms to 39, but a fetch's listing from 92 to 96. By elimination it now waits for its merges: a rest, the proposal before its own, and a commit, at the slower of two shards.
+
 These were considered, and not built.
 
 - **Relays for merges.** At 216 machines no two share a call. Seven relays would cut those calls threefold by estimate, but each would take over a core, and every fetch would wait for the slowest shard.
