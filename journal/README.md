@@ -210,6 +210,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 ## Testing
 
+- [fault-runs-for-0.5](fault-runs-for-0.5.md): The fault runs after the index went, and why disasters were slow to mend.
 - [fault-runs](fault-runs.md): Earlier fault runs, and the first bugs that they found.
 - [fault-checker](fault-checker.md): Making the fault checker able to fail, and able to finish.
 - [simulation](simulation.md): Whole clusters on a simulated clock and network.

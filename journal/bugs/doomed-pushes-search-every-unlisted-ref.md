@@ -1,5 +1,7 @@
 # After a disaster, pushes that rested on what was lost filled the cores, and a mend crawled
 
+**Open** until that run passes. It has not been made since the last fix.
+
 **Found by** `make faults SEED=2 ONLY=disasters-six`, by the rule `mended`. An even seed unlists the branches.
 
 **How it showed.** The checker's clients go on building on commits that a recovery has undone, or whose packs are lost. As the repository grew, a mend took 37 s, then 191 s, and then over its 270.
