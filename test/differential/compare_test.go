@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
 type set map[string]bool
@@ -132,7 +134,8 @@ func (g *game) compareTwins(s step, r pair[result]) {
 // fsck checks Coppice's twin. Git harms a clone by itself in two ways. Its pruning can leave origin/HEAD naming no
 // branch, and it follows a tag of the empty tree without fetching that tree, in which case both twins lack it.
 func (g *game) fsck(clone string) {
-	const noEmptyTree = "missing tree 4b825dc642cb6eb9a060e54bf8d69288fbee4904"
+	emptyTree, _ := g.format.Hash(object.TypeTree, nil)
+	noEmptyTree := "missing tree " + emptyTree.String()
 	fsck := func(on *side) result { return on.git(clone, time.Now(), "fsck", "--no-dangling") }
 	r := fsck(g.coppice)
 	for line := range strings.Lines(r.stdout + r.stderr) {

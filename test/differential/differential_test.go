@@ -82,12 +82,12 @@ func longSeed(t *testing.T) (seed uint64, given bool) {
 }
 
 func TestRandomGames(t *testing.T) {
-	games, moves, chosen := []int{0, 1, 2, 3}, 25, named("usual-3", "tiny-6", "recent-3")
+	games, moves, chosen := []int{0, 1, 2, 3, firstSHA256Game}, 25, named("usual-3", "tiny-6", "recent-3")
 	seed, long := longSeed(t)
 	if long {
 		games, moves, chosen = append(games, 4, 5, 6, 7), 250, configurations
 		for n := range 4 {
-			games = append(games, firstWideGame+n)
+			games = append(games, firstWideGame+n, firstSHA256Game+1+n, firstWideGame+firstSHA256Game+n)
 		}
 	}
 	total := &tally{counts: map[string]int{}}
@@ -108,16 +108,16 @@ func TestRandomGames(t *testing.T) {
 
 // TestShallowGames plays games whose readers are all shallow, and move their boundaries at most steps.
 func TestShallowGames(t *testing.T) {
-	games, moves, chosen := 2, 30, named("usual-3", "recent-3")
+	games, moves, chosen := []int{0, 1}, 30, named("usual-3", "recent-3")
 	seed, long := longSeed(t)
 	if long {
-		games, moves = 4, 200
+		games, moves = append(games, 2, 3, firstSHA256Game, firstSHA256Game+1), 200
 	}
 	total := &tally{counts: map[string]int{}}
 	for i, c := range chosen {
 		t.Run(c.name, func(t *testing.T) {
 			cluster := c.start(t)
-			for n := range games {
+			for _, n := range games {
 				seed := seed*1000 + uint64(i*100+n)
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
@@ -130,16 +130,16 @@ func TestShallowGames(t *testing.T) {
 }
 
 func TestListingGames(t *testing.T) {
-	games, moves, chosen := 4, 60, named("usual-3", "recent-6")
+	games, moves, chosen := []int{0, 1, 2, 3}, 60, named("usual-3", "recent-6")
 	seed, long := longSeed(t)
 	if long {
-		games, moves, chosen = 8, 500, configurations
+		games, moves, chosen = append(games, 4, 5, 6, 7, firstSHA256Game, firstSHA256Game+1), 500, configurations
 	}
 	total := &tally{counts: map[string]int{}}
 	for i, c := range chosen {
 		t.Run(c.name, func(t *testing.T) {
 			cluster := c.start(t)
-			for n := range games {
+			for _, n := range games {
 				seed := seed*1000 + uint64(i*100+n)
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()

@@ -55,7 +55,7 @@ func (g *game) probe(seed uint64) {
 // serves asks Coppice for one object. Any answer but a pack or "not our ref" fails the game.
 func (g *game) serves(id string) bool {
 	packet := func(text string) string { return fmt.Sprintf("%04x%s\n", len(text)+5, text) }
-	body := packet("command=fetch") + "0001" + packet("want "+id) + packet("filter blob:none") + packet("done") + "0000"
+	body := packet("command=fetch") + packet("object-format="+g.format.String()) + "0001" + packet("want "+id) + packet("filter blob:none") + packet("done") + "0000"
 	request, err := http.NewRequest(http.MethodPost, g.coppice.url("prober")+"/git-upload-pack", strings.NewReader(body))
 	if err != nil {
 		g.t.Fatal(err)

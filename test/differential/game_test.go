@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -17,6 +18,7 @@ type game struct {
 	t              *testing.T
 	cluster        *devcluster.Cluster
 	repo           string
+	format         object.Format
 	coppice, stock *side
 	tally          *tally
 	transcript     []string
@@ -33,6 +35,9 @@ type game struct {
 	ownership ownership
 }
 
+// Of each sha256Games numbers, the games from firstSHA256Game on have that object format.
+const firstSHA256Game, sha256Games = 40, 50
+
 // pair is one thing on each side.
 type pair[T any] struct{ coppice, stock T }
 
@@ -46,7 +51,10 @@ func both[T any](g *game, do func(*side) T) (p pair[T]) {
 
 func newGame(t *testing.T, cluster *devcluster.Cluster, seed uint64, total *tally) *game {
 	g := &game{t: t, cluster: cluster, repo: fmt.Sprint("game", seed), tally: total, dropped: set{}, landed: set{}}
-	g.coppice, g.stock = newCoppiceSide(t, cluster, g.repo, seed, total), newStockSide(t)
+	if seed%sha256Games >= firstSHA256Game {
+		g.format = object.SHA256
+	}
+	g.coppice, g.stock = newCoppiceSide(t, cluster, g.repo, g.format, seed, total), newStockSide(t, g.format)
 	return g
 }
 

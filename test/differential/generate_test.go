@@ -189,7 +189,7 @@ func (g *generator) changeFiles(clone string) {
 		case n < 37:
 			g.do("%s git mv -k %s moved%d", clone, path.Dir(file), g.IntN(4))
 		case n < 38:
-			g.do("%s git update-index --add --cacheinfo %s", clone, "160000,"+strings.Repeat(g.oneOf("1", "2"), 40)+",module")
+			g.do("%s git update-index --add --cacheinfo %s", clone, "160000,"+strings.Repeat(g.oneOf("1", "2"), 2*g.format.Size())+",module")
 			g.do("%s git checkout-index --all --force", clone)
 		default:
 			g.do("%s git rm -qf --ignore-unmatch %s", clone, file)

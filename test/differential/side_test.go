@@ -23,6 +23,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/devcluster"
 	"coppice.dev/coppice/test/recent"
 )
@@ -63,8 +64,9 @@ const settings = `
 
 // side is one server, with one twin of every clone. Its clones know the server by the URL "server:".
 type side struct {
-	dir   string
-	proxy *httptest.Server
+	dir    string
+	format object.Format
+	proxy  *httptest.Server
 	// gateways and token are those that the proxy uses, on Coppice's side.
 	gateways atomic.Pointer[[]*devcluster.Node]
 	token    atomic.Pointer[string]
@@ -77,8 +79,8 @@ type side struct {
 }
 
 // newSide puts a proxy before a server. The first part of a request's path is the name of the clone that sent it.
-func newSide(t *testing.T, serve func(s *side, clone string, w http.ResponseWriter, r *http.Request)) *side {
-	s := &side{dir: t.TempDir()}
+func newSide(t *testing.T, f object.Format, serve func(s *side, clone string, w http.ResponseWriter, r *http.Request)) *side {
+	s := &side{dir: t.TempDir(), format: f}
 	if err := os.WriteFile(filepath.Join(s.dir, "gitconfig"), []byte(settings), 0o644); err != nil {
 		t.Fatal(err)
 	}
@@ -117,8 +119,12 @@ func unzipped(body []byte) []byte {
 }
 
 // newCoppiceSide creates a repository, and sends each request for it to a node drawn at random.
-func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed uint64, total *tally) *side {
-	for _, command := range []string{"repo create %s", "policy set %s main --allow-force"} {
+func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, f object.Format, seed uint64, total *tally) *side {
+	create := "repo create %s"
+	if f != object.SHA1 { // A clone of the empty repository must be told.
+		create += " --object-format " + f.String()
+	}
+	for _, command := range []string{create, "policy set %s main --allow-force"} {
 		if _, err := cluster.Coppice(strings.Fields(fmt.Sprintf(command, repo))...); err != nil {
 			t.Fatal(err)
 		}
@@ -127,7 +133,7 @@ func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed
 	random := rand.New(rand.NewPCG(seed, 0))
 	// A connection that a node has just closed as idle would fail a request that Git never sees fail.
 	transport := &http.Transport{DisableKeepAlives: true}
-	s := newSide(t, func(s *side, clone string, w http.ResponseWriter, r *http.Request) {
+	s := newSide(t, f, func(s *side, clone string, w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		gateways := *s.gateways.Load()
 		node := gateways[random.IntN(len(gateways))]
@@ -165,9 +171,9 @@ func (s *side) renewToken(t *testing.T, cluster *devcluster.Cluster, repo string
 const stockRepo = "server.git"
 
 // newStockSide serves with a recent Git, whichever is the client.
-func newStockSide(t *testing.T) *side {
+func newStockSide(t *testing.T, f object.Format) *side {
 	git := recent.Git(t)
-	s := newSide(t, func(s *side, _ string, w http.ResponseWriter, r *http.Request) {
+	s := newSide(t, f, func(s *side, _ string, w http.ResponseWriter, r *http.Request) {
 		r.URL.Path = "/" + stockRepo + r.URL.Path
 		backend := cgi.Handler{
 			Path: git, Args: []string{"http-backend"}, Dir: s.dir, Stderr: io.Discard, Logger: log.New(io.Discard, "", 0),
@@ -185,7 +191,7 @@ func (s *side) env() []string {
 	return []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + s.dir, "LC_ALL=C", "GIT_EDITOR=true", "GIT_TERMINAL_PROMPT=0",
 		"GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + filepath.Join(s.dir, "gitconfig"),
-		"GIT_CEILING_DIRECTORIES=" + s.dir,
+		"GIT_CEILING_DIRECTORIES=" + s.dir, "GIT_DEFAULT_HASH=" + s.format.String(),
 	}
 }
 

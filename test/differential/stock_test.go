@@ -84,7 +84,7 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 		return len(tips) > 0 && !slices.ContainsFunc(tips, func(id string) bool { return !excluded[id] })
 	}
 	for line := range strings.Lines(g.stock.gitFile(s.clone, "FETCH_HEAD")) {
-		if id := strings.TrimSpace(ask("rev-parse", "-q", "--verify", line[:40]+"^{commit}")); id != "" && !excluded[id] {
+		if id := strings.TrimSpace(ask("rev-parse", "-q", "--verify", line[:2*g.format.Size()]+"^{commit}")); id != "" && !excluded[id] {
 			return false
 		}
 	}
@@ -109,7 +109,7 @@ func (g *game) boundaryWithout(excluded, before set) set {
 	return after
 }
 
-var wantLine = regexp.MustCompile(`want ([0-9a-f]{40})`)
+var wantLine = regexp.MustCompile(`want ([0-9a-f]{40,64})`)
 
 // wants returns those of the last request for a new boundary.
 func (s *side) wants() (ids []string) {

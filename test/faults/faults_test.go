@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/devcluster"
 	"coppice.dev/coppice/test/faults"
 	"coppice.dev/coppice/test/faults/rig"
@@ -52,6 +53,7 @@ func TestEveryFault(t *testing.T) {
 		// usualLimits is for a few, since tiny limits leave the paths for small inputs less trodden.
 		usualLimits, oneZone, ownHosts, trustDisks, bucket, liar, allStories, fleet, usualGrace, cache bool
 
+		format       object.Format
 		logRate      float64
 		only         []string
 		replaceAfter time.Duration
@@ -90,6 +92,10 @@ func TestEveryFault(t *testing.T) {
 		{name: "cached", nodes: 3, replicas: 3, cache: true, light: true, only: []string{
 			"cache-kill", "cache-pause", "cache-resets", "cache-cut", "cache-rot", "cache-empty", "kill", "isolate", "pause", "forbid",
 		}},
+		{name: "both-formats", nodes: 6, replicas: 3, format: object.SHA256, light: true, only: []string{
+			"kill", "pause", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout", "resize-crash",
+		}},
+		{name: "both-formats-disasters", nodes: 3, replicas: 3, format: object.SHA256, only: disasters, replaceAfter: time.Hour, light: true},
 		{name: "stories", nodes: 6, replicas: 3, allStories: true, only: []string{
 			"forbid", "pause", "mute", "deaf", "kill", "amnesia", "unreachable", "lost-replies", "majority",
 		}},
@@ -104,6 +110,7 @@ func TestEveryFault(t *testing.T) {
 			}
 			config.Load.LogRate = cmp.Or(c.logRate, config.Load.LogRate)
 			config.Load.AllStories, config.Fleet, config.Cache = c.allStories, c.fleet, c.cache
+			config.Load.Format = c.format
 			if c.light {
 				config.Load.Rate, config.Load.TrunkRate, config.Load.LogRate, config.Load.Stock = 40, 4, 2, 2
 				config.Timeout = 90 * time.Second

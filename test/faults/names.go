@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strings"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/faults/workload"
 )
 
@@ -18,7 +17,7 @@ const namedTips = 16
 // refs meanwhile, so it needs a long grace period.
 func (r *run) checkNames(l *workload.Load) error {
 	tips, err := r.tips(l)
-	absent := strings.Repeat("ab", object.SHA1Bytes)
+	absent := strings.Repeat("ab", l.Format.Size())
 	statuses := map[string]int{absent: http.StatusUnprocessableEntity, absent[:12]: http.StatusUnprocessableEntity}
 	for ref, tip := range tips {
 		if strings.HasPrefix(ref, "refs/heads/") && len(statuses) < 2*namedTips {

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/faults/judge"
 	"coppice.dev/coppice/test/faults/record"
 	"coppice.dev/coppice/test/faults/rig"
@@ -42,7 +43,7 @@ var UsualLoad = workload.Config{Rate: 150, TrunkRate: 8, LogRate: 5, LargeShare:
 // Config describes a run on this machine.
 type Config struct {
 	Cluster rig.Config
-	// Load needs only the fields that UsualLoad has.
+	// Load needs only the fields that UsualLoad has. Its Format is that of every repository but the second, which has SHA-1.
 	Load workload.Config
 	// Bucket, unless it is nil, is where the cluster keeps bulk history. Its servers fail too.
 	Bucket *seaweed.Engine
@@ -240,6 +241,7 @@ func (r *run) prepare() error {
 	rewriting, telling := c, c
 	c.Repo, c.Name, c.Unlisted, c.SSH, c.SSHKey = repo, recorder, large, rig.SSH, key
 	rewriting.Repo, rewriting.Name, rewriting.Rewrites = rewrittenRepo, rewrittenRepo, true
+	rewriting.Format = object.SHA1
 	rewriting.Rate, rewriting.TrunkRate, rewriting.LogRate, rewriting.Stock = c.Rate/10, min(c.TrunkRate, 2), c.LogRate/10, min(c.Stock, 1)
 	telling.Repo, telling.Name, telling.Rate = storiesRepo, storiesRepo, c.Rate/40
 	r.load, r.rewriter, r.stories = workload.New(c), workload.New(rewriting), workload.NewStories(telling)

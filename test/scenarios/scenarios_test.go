@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -43,8 +44,23 @@ func worldOf(ts *testscript.TestScript) *world { return ts.Value(worldKey{}).(*w
 // commands are added to those of testscript, each from the file that holds it.
 var commands = map[string]func(ts *testscript.TestScript, negated bool, args []string){}
 
-// TestScripts gives each script a new repository on one shared cluster.
+// TestScripts runs every script. COPPICE_SCRIPT_FORMAT=sha256 has them all make their repositories with that hash.
 func TestScripts(t *testing.T) {
+	runScripts(t, testscript.Params{Dir: "testdata"}, cmp.Or(os.Getenv("COPPICE_SCRIPT_FORMAT"), "sha1"))
+}
+
+// TestSHA256 runs again a script for each part of the server that stores, parses or makes ids.
+func TestSHA256(t *testing.T) {
+	var files []string
+	for _, name := range strings.Fields(`backup bad-objects fetch-by-id fetch-partial fetch-shallow glob-in-last-place-unlisted import
+		landing-as-git mirror-both-ways ref-log ref-restore revised-changes rules ssh`) {
+		files = append(files, filepath.Join("testdata", name+".txtar"))
+	}
+	runScripts(t, testscript.Params{Files: files}, "sha256")
+}
+
+// runScripts gives each script a new repository on one shared cluster.
+func runScripts(t *testing.T, scripts testscript.Params, format string) {
 	t.Parallel()
 	shared := devcluster.Start(t)
 	bin := boundedGit(t)
@@ -54,7 +70,7 @@ func TestScripts(t *testing.T) {
 	}
 	var repos atomic.Int32
 	testscript.RunT(scriptT{t}, testscript.Params{
-		Dir:  "testdata",
+		Dir: scripts.Dir, Files: scripts.Files,
 		Cmds: commands,
 		Setup: func(env *testscript.Env) error {
 			w := &world{t: env.T().(scriptT).T, cluster: shared, repo: fmt.Sprint("repo", repos.Add(1))}
@@ -66,8 +82,13 @@ func TestScripts(t *testing.T) {
 			env.Setenv("HOME", env.WorkDir)
 			env.Setenv("PATH", bin+":"+env.Getenv("PATH"))
 			env.Setenv("PROGRAM", binary)
+			env.Setenv("GIT_DEFAULT_HASH", format)
 			w.export(env.Setenv)
-			_, err := shared.Coppice("repo", "create", w.repo)
+			create := []string{"repo", "create", w.repo}
+			if format != "sha1" { // A clone of the empty repository must be told.
+				create = append(create, "--object-format", format)
+			}
+			_, err := shared.Coppice(create...)
 			return err
 		},
 	})

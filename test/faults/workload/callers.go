@@ -98,7 +98,7 @@ func (u *caller) check(ctx context.Context, c client) bool {
 func (u *caller) judge(c client, reader string, refs map[string]object.ID, isDue func(*keptBranch) bool) {
 	for _, b := range slices.Concat(u.kept, u.left) {
 		id, isShown := refs[b.ref]
-		if !isShown && !isDue(b) || b.mayBeAt(id) || id == notRead && reader == "a push" {
+		if !isShown && !isDue(b) || b.mayBeAt(id) || id == c.notRead() && reader == "a push" {
 			continue
 		}
 		rule := "named"

@@ -156,7 +156,7 @@ func (g *graph) write(tree object.ID, path string, blob object.ID) object.ID {
 	}
 	var data []byte
 	for _, e := range slices.SortedFunc(slices.Values(entries), object.CompareEntries) {
-		data = object.SHA1.AppendEntry(data, e)
+		data = g.format.AppendEntry(data, e)
 	}
 	return g.put(&item{typ: object.TypeTree, head: data})
 }
@@ -190,7 +190,7 @@ func (g *graph) pack(haves []*commit, tips ...*commit) []byte {
 		tip.walk(seen, func(c *commit) bool { return anyReaches(haves, c) }, add)
 	}
 	var pack bytes.Buffer
-	w := packfile.NewWriter(object.SHA1, &pack, uint32(len(sent)))
+	w := packfile.NewWriter(g.format, &pack, uint32(len(sent)))
 	_, _ = w.Write(entries) // a bytes.Buffer never fails
 	_ = w.Close()
 	return pack.Bytes()

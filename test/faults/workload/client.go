@@ -123,14 +123,18 @@ func (c client) end(op *record.Op, err error) bool {
 }
 
 // notRead is the id with which a push is shown a ref whose shard is down.
-var notRead = object.SHA1.ID(bytes.Repeat([]byte{0xff}, object.SHA1Bytes))
+func (c client) notRead() object.ID { return c.Format.Fill("\xff") }
+
+func (c client) capabilities() protocol.Capabilities {
+	return protocol.Capabilities{protocol.FormatCapability(c.Format)}
+}
 
 // advertised begins a push: it returns where the advertisement shows ref, or zero if it is not shown.
 func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
 	begun := c.begin(record.Read, ref)
 	shown, err := c.shownToPush(ctx)
 	// A ref may be left out, so absence says nothing. Nor does the id of a ref that was not read. Any other must be fresh.
-	maps.DeleteFunc(shown, func(_ string, id object.ID) bool { return id == notRead || id.IsZero() })
+	maps.DeleteFunc(shown, func(_ string, id object.ID) bool { return id == c.notRead() || id.IsZero() })
 	// The ref that is pushed is seldom idle, so one more is recorded.
 	others := slices.DeleteFunc(slices.Collect(maps.Keys(shown)), func(name string) bool {
 		return name == ref || !strings.HasPrefix(name, c.branches.prefix)
@@ -147,7 +151,7 @@ func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
 
 func (c client) lsRefs(ctx context.Context, prefixes ...string) (map[string]object.ID, error) {
 	request := protocol.LsRefsRequest{Prefixes: prefixes}
-	reply, err := c.request(ctx, uploadPack, encode(func(w *protocol.Writer) { request.Write(w, nil) }))
+	reply, err := c.request(ctx, uploadPack, encode(func(w *protocol.Writer) { request.Write(w, c.capabilities()) }))
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +166,7 @@ func (c client) lsRefs(ctx context.Context, prefixes ...string) (map[string]obje
 // download runs a fetch of one round, and returns its pack.
 func (c client) download(ctx context.Context, request *protocol.FetchRequest) ([]byte, error) {
 	request.Done, request.ThinPack, request.OfsDelta, request.NoProgress = true, true, true, true
+	request.Capabilities = c.capabilities()
 	reply, err := c.request(ctx, uploadPack, encode(request.Write))
 	for err == nil {
 		var title []byte

@@ -21,7 +21,7 @@ type delivery struct {
 // receive proves that a delivery is safe and closed (I6), and adds its objects to the graph. It
 // returns the commits in it that tip does not reach.
 func (g *graph) receive(d delivery, scratchDir string) (extras []object.ID, err error) {
-	pack, err := packfile.Receive(object.SHA1, bytes.NewReader(d.pack), packfile.DefaultLimits, scratchDir)
+	pack, err := packfile.Receive(g.format, bytes.NewReader(d.pack), packfile.DefaultLimits, scratchDir)
 	if err != nil {
 		return nil, err
 	}
@@ -76,10 +76,10 @@ func (g *graph) checkLinks(pack *packfile.Received, d delivery) (fresh []*item, 
 			if err != nil {
 				return nil, err
 			}
-			if err := object.SHA1.Check(e.Type, content); err != nil {
+			if err := g.format.Check(e.Type, content); err != nil {
 				return nil, err
 			}
-			it = &item{typ: e.Type, head: bytes.Clone(content)}
+			it = &item{format: g.format, typ: e.Type, head: bytes.Clone(content)}
 			fresh = append(fresh, it)
 		}
 		for _, id := range it.links(d.shallow) {

@@ -14,7 +14,8 @@ import (
 // graph holds every object that a client has made or fetched. It can say what is reachable from any
 // commit, so a fetch may claim any haves and still be checked exactly.
 type graph struct {
-	log *record.Writer
+	format object.Format
+	log    *record.Writer
 
 	mu      sync.RWMutex
 	objects map[object.ID]*item
@@ -23,6 +24,7 @@ type graph struct {
 
 // item is an object. A blob's bulk is noise that is made again when needed, and not kept.
 type item struct {
+	format     object.Format
 	typ        object.Type
 	head       []byte
 	noiseSeed  byte
@@ -140,7 +142,8 @@ func (g *graph) item(id object.ID) *item {
 }
 
 func (g *graph) put(it *item) object.ID {
-	id, _ := object.SHA1.Hash(it.typ, it.content()) // nothing here is an attack
+	it.format = g.format
+	id, _ := g.format.Hash(it.typ, it.content()) // nothing here is an attack
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.objects[id] == nil {
@@ -244,7 +247,7 @@ func (it *item) entries() (entries []object.TreeEntry) {
 		return nil
 	}
 	for rest := it.head; len(rest) > 0; {
-		e, next, err := object.SHA1.NextEntry(rest)
+		e, next, err := it.format.NextEntry(rest)
 		if err != nil {
 			break
 		}

@@ -29,6 +29,7 @@ const (
 type Config struct {
 	URLs        []string
 	Token, Repo string
+	Format      object.Format
 	// Name sets this recorder's branches apart from those of others, which share only trunk with it.
 	Name string
 	// Rewrites says that the repository's trunk is RewrittenTrunk, and is this recorder's to force-push.
@@ -101,7 +102,7 @@ func New(config Config) *Load {
 		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, MaxIdleConnsPerHost: 256,
 		IdleConnTimeout: 5 * time.Second,
 	}
-	l.graph = &graph{log: l.Log, objects: map[object.ID]*item{}, commits: map[object.ID]*commit{}}
+	l.graph = &graph{format: l.Format, log: l.Log, objects: map[object.ID]*item{}, commits: map[object.ID]*commit{}}
 	l.branches = &branches{prefix: branchPrefix + l.Name + "/", active: make([]*family, 4*hotFamilies+int(l.Rate))}
 	l.tags = &branches{prefix: tagPrefix + l.Name + "/", active: make([]*family, 4*hotFamilies)}
 	l.trunkRef = record.Trunk

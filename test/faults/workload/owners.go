@@ -75,7 +75,7 @@ func (c client) checkPushIsShown(ctx context.Context, ref string) bool {
 	if err == nil && !ok {
 		c.Log.Violation("owned", "%s has pushed %s, and at %v a push through %s was not shown it", c.user, ref, c.Log.Now(), c.node.name)
 	}
-	return ok && id != notRead
+	return ok && id != c.notRead()
 }
 
 // prune has a stranger begin a push that is to prune the stories' folder. Git must be shown the branch there, or else a ref

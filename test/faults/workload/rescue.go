@@ -99,7 +99,7 @@ func (l *Load) Clone(ctx context.Context) (string, error) {
 	l.graph.mu.RUnlock()
 	maps.DeleteFunc(fresh, func(id object.ID, _ *item) bool { return l.cloned[id] })
 	var pack bytes.Buffer
-	w := packfile.NewWriter(object.SHA1, &pack, uint32(len(fresh)))
+	w := packfile.NewWriter(l.Format, &pack, uint32(len(fresh)))
 	for id, it := range fresh {
 		_, _ = w.Write(packfile.AppendWhole(nil, it.typ, it.content())) // a bytes.Buffer never fails
 		l.cloned[id] = true

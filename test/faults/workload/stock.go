@@ -27,7 +27,7 @@ var (
 	saysAbsent = regexp.MustCompile(`couldn't find remote ref`)
 	traceLine  = regexp.MustCompile(`(?m)^[0-9:.]+ (http|pkt-line)\.c:.*\n`)
 	// saysPost matches an update on its way: a POST, or over SSH the command.
-	saysPost     = regexp.MustCompile(`Send header: POST |push> [0-9a-f]{40} `)
+	saysPost     = regexp.MustCompile(`Send header: POST |push> [0-9a-f]{40,64} `)
 	saysAccepted = regexp.MustCompile(`(?m)^[ +*-]\t`)
 	saysRejected = regexp.MustCompile(`(?m)^!\t.*\[(?:remote )?rejected\] \((.*)\)$`)
 )
@@ -60,7 +60,7 @@ func (s stock) init(ctx context.Context) error {
 	if err := errors.Join(os.RemoveAll(s.dir), os.MkdirAll(s.dir, 0o700)); err != nil {
 		return err
 	}
-	_, _, err := s.git(ctx, nil, "init", "--bare", "--template=")
+	_, _, err := s.git(ctx, nil, "init", "--bare", "--template=", "--object-format="+s.Format.String())
 	return err
 }
 
