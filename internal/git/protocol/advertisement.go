@@ -71,7 +71,7 @@ func (a *Advertiser) Absent(name string) {
 	a.line(object.ID{}, name, "")
 }
 
-// HaveNothing is a Have of no object. Git before 2.43 takes it for a first line even if its own format is not the first that
+// HaveNothing is a Have of no object. Git 2.39 takes it for a first line even if its own format is not the first that
 // is offered, whereas it then misreads the usual line of an empty repository.
 func (a *Advertiser) HaveNothing() { a.Have(a.format.Fill("\x01")) }
 
