@@ -24,7 +24,7 @@ repository that is known to have SHA-1, and 66 of any other.
 | Cold compression took the format from the tip of a pin, which a restored line lacks | reading every use, after those two |
 
 A pack's writer now refuses an id of another format. 55 scripts were run with SHA-256 (`COPPICE_SCRIPT_FORMAT=sha256`): 48 passed, one found that
-bug, and six stopped at 40 digits that they or their helpers spell out. `TestSHA256` keeps 14 of them.
+bug, and six stopped at 40 digits that they or their helpers spell out. `TestSHA256` keeps 13 of them.
 
 ## The first push
 

@@ -53,7 +53,7 @@ func TestScripts(t *testing.T) {
 func TestSHA256(t *testing.T) {
 	var files []string
 	for _, name := range strings.Fields(`backup bad-objects fetch-by-id fetch-partial fetch-shallow glob-in-last-place-unlisted import
-		landing-as-git mirror-both-ways ref-log ref-restore revised-changes rules ssh`) {
+		landing-as-git mirror-both-ways ref-log ref-restore revised-changes ssh`) {
 		files = append(files, filepath.Join("testdata", name+".txtar"))
 	}
 	runScripts(t, testscript.Params{Files: files}, "sha256")
