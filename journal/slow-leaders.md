@@ -27,7 +27,8 @@ The longest write through another node, in one simulated run of six nodes, while
 | Its packets are 40 ms late | 479 |
 | 100 ms; 300; 1,000 | **1,123; 1,268; 2,008** |
 
-`TestMatrixOfSlowLeaders` holds the first two rows to 1 s, just after a follower has been slow. Whether leaders change less on full machines needs those machines.
+`TestMatrixOfSlowLeaders` holds the first two rows to 1 s, just after a follower has been slow. It passed once, and then [failed for two landings](bugs/landing-waits-for-a-slow-disk.md).
+On 24 machines at the whole target, the first three changes, with others' work on calls, took new leaders from 3.2 a second to 0.5.
 
 ## What is left
 
