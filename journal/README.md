@@ -28,6 +28,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [cutting-lines](cutting-lines.md): Dropped history is cut from the end of a line, and never from its middle.
 - [directory-markers](directory-markers.md): Creating a ref while its directory's shard is down.
 - [pack-index](pack-index.md): A pack index that is searched where it lies.
+- [object-formats](object-formats.md): SHA-256 beside SHA-1, and how a first push chooses.
 - [ref-log](ref-log.md): Logging an update with the swap that makes it.
 - [log-archive](log-archive.md): Why the ref log's archive is kept in packs.
 

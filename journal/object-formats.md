@@ -53,3 +53,17 @@ An empty repository must offer a push both formats, over SSH too, where the clie
 The wider id had raised a commit's node from 432 bytes to 504, so a push that 0.4 took was refused. A map kept each id a second time, and a root had
 padding. With a table of pointers and the fields reordered, the peak of live heap fell by 83 bytes a commit in a push of 60,000, and by 161 in one of 100,000.
 Those are single, noisy readings. By arithmetic it is 16 bytes and 30 to 60, and the charge is 432 again.
+
+## Timings
+
+`scripts/bench formats`, cut to two clones and 100 pushes, on three nodes, with this repository's 2,193 commits. It is **one run at a load of 170 on 32 cores,**
+with SHA-256 first, so it shows only that neither format costs a multiple of the other.
+
+| | SHA-1: wall | nodes' CPU | SHA-256: wall | nodes' CPU |
+|---|---|---|---|---|
+| An import | 7.6 s | 5.1 s | 12.5 s | 5.2 s |
+| Two clones | 5.6 s | 1.8 s | 10.4 s | 1.9 s |
+| 100 pushes by stock Git | 15.1 s | 4.1 s | 11.0 s | 3.0 s |
+
+A SHA-1 push was not timed before and after this work. The tests that count its calls are unchanged. An earlier run, at a higher load, timed out
+before SHA-256's import ended. The fault checker's `both-formats` ran once, with seed 1: 77,201 operations, 8 faults and no violation.
