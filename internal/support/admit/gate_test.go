@@ -295,9 +295,9 @@ func TestSteadyLoadIsNotHeldBackWhenItsRequestsTurnSlow(t *testing.T) {
 				time.Sleep(80 * time.Millisecond)
 			}
 		}
-		fleet, modest := s.offer("fleet", 8*capacity, 8*time.Second), s.offer("modest", 80, 8*time.Second)
-		fleet.require(t, "the fleet", 8*capacity, 200*time.Millisecond)
-		modest.require(t, "a modest credential", 80, 200*time.Millisecond)
+		fleet, modest := s.offer("fleet", 11*capacity, 11*time.Second), s.offer("modest", 110, 11*time.Second)
+		fleet.require(t, "the fleet", 11*capacity, 200*time.Millisecond)
+		modest.require(t, "a modest credential", 110, 200*time.Millisecond)
 	})
 }
 
