@@ -37,8 +37,23 @@ and no earlier version was run beside it. The build had the first three changes 
 Readiness came 2.5 and 4.0 s after the member served, which fits its wait for callers' names. That wait has since gone.
 
 **The wipe and the removal failed their aim, and the cause was not traced.** The p99 stayed high after both had ended. The run had two faults of its own: nodes shared their cores,
-so one node's recovery took the others', and a restarted node took all 32 for its own. The script now pins them. The last two changes answer our guesses, and **have not been timed on a quiet machine.**
+so one node's recovery took the others', and a restarted node took all 32 for its own. The script now pins them. The last two changes answer our guesses.
 On a very busy one, with 60,000 branches and 60 pushes a second, neither event missed a command. The median second's p99 went from 58 ms to 106 in a wipe, and to 71 in a removal.
+
+### With every change, and nodes on cores of their own
+
+One run each, at 5e1bcfd6 or just before. Restarts and blackouts had 8 cores a node, on a host that withheld some, and the rest had 6.
+
+| | 30,000 branches | A million |
+|---|---|---|
+| A restart is ready | 2.3 s, and 14,239 commands were missed, at a rate that was too near the peak | 2.9 s, with none missed |
+| A blackout is healthy | 2.6 s | 8.2 s |
+| The same with no load | 1.7 s | 3.1 to 4.0 s |
+| A wipe, for its first 40 s | | None missed. Most seconds' p99 was 25 to 65 ms, against 39, and the worst 273. It was not yet ready. |
+| A removal, for its first 40 s | | None missed. The p99 rose from 45 ms to 565, and was still rising. It had not ended. |
+
+**The pace has a price.** In the fault run `three`, on full cores, a wiped node fetched 2,950 packs a second and took 34 s of its 30. Before the pace it fetched 4,700.
+By arithmetic the rests explain that, since a step's length includes its wait for a core.
 
 ## Not built
 
