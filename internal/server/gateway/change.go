@@ -97,7 +97,10 @@ var errWasUnread = Problemf(http.StatusServiceUnavailable, "this ref could not b
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
 func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Result {
-	p.pushes, p.call.ref = true, ch.updates[0].Ref
+	p.pushes = true
+	if len(ch.updates) > 0 { // A push of tags that are all there has none left.
+		p.call.ref = ch.updates[0].Ref
+	}
 	c, results := p.call, make([]push.Result, len(ch.updates))
 	prunes := slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return u.New.IsZero() && advertise.IsCanary(u.Ref) })
 	for i, u := range ch.updates {
