@@ -1,6 +1,6 @@
 # The last checks for 0.5
 
-A model that wrote none of the server made these, with real processes. Other work kept the machine's load between 75 and 285, so no figure here is a timing.
+A model that wrote none of the server made these, with real processes. Other work kept the machine's load between 75 and 385, so no figure here is a timing.
 [The earlier checks](runs-for-0.5.md) and [the verdicts on changed tests](second-reading-0.5.md) are apart.
 
 ## The scripts of earlier bugs
@@ -9,10 +9,11 @@ A model that wrote none of the server made these, with real processes. Other wor
 
 | Failed | Kind | Cause |
 |---|---|---|
-| A push of a million commits is refused for memory | **A regression.** The real 0.4 took it. | Ids of 32 bytes made a commit's node 504 bytes, from 432, so a million no longer fit in 448 MiB. |
+| A push of a million commits is refused for memory | **A regression.** The real 0.4 took it. | Ids of 32 bytes made a commit's node 504 bytes, from 432, so a million no longer fit in 448 MiB. It passes since dd25d9a6. |
 | A renamed repository's crowd is never unlisted | The mechanism has gone. | Only an administrator now unlists. The advice names the new name, which was the bug. |
 
 Three that pass were written against the index, and now test only its promise: that a commit is found by its id.
+Of those on the catalog and Raft, 18 passed again at 32d3a8d2. Of those on packs, moves and listings, 48 did at b46282ff.
 
 ## A cluster's life
 
@@ -25,14 +26,31 @@ no own or named ref may be absent, and no tip may be old. After each stage came 
 | f764fac7 | 6, then 9 | An upgrade after a crash; old and empty disks; cuts; `resume`; a join; removals; a restore | **Failed.** Five advertisements by a gateway in a cut-off zone lacked a name. New nodes also told callers that disks were lost "on 0001-01-01". |
 | ae1b2d9b | 6, then 9 | Those, but for the long cut and the restore | Held |
 | b1ebe2a9 | 3, and a cache | A rotten cache, a revocation, a cut, a restore, `recover`, full disks | Held |
+| 12ef3282 | 3, then 6, then 3, with a cache and both formats | An upgrade, restores, old disks, `recover`, a join, removals | **Failed.** Small SHA-256 fetches ended in "early EOF", which the judge then took for an honest failure. |
+| 137983dc, with names as sets | 3 to 12, in three runs | The stages above, and the outage or partition of each set of members, also while rows moved | Held. Both finds of f764fac7 had gone. |
+| 417c9b1a, with a spare follower | 3 | Cuts, pauses, old and empty disks, `resume`, `recover` | Held |
+| b46282ff, with records that name their shard | 3 to 9, in four runs | Joins and removals between wipes, outages and full disks; wipes while packs followed their slots | Held. Nodes that joined with 110 MiB free left a shard that had no slots down. |
 
 A second script sent eight kinds of clone, with Git LFS, through a cache whose disk was rotten, lost, full or tiny, and after a purge, a revocation and a restore. All were right.
 
 What the real 0.4 stored opened whole at d8f83c69: LFS, statuses, quotas, minted and revoked tokens, undo, a deleted repository, logs, a bucket and a backup.
 One check there failed, and was wrong: it asked a backup of 0.4 for callers' names, which 0.4 never saved.
 
+## Other finds
+
+| At | What | Now |
+|---|---|---|
+| 12ef3282 | A leader's bundle had a trailer of SHA-1 in any repository. Every first push needed the catalog group. | Fixed in c8aac9f7. Of 40 races between a first push of each format, each had one winner. |
+| 12ef3282 | A cache repeated the format that a repository had before its first push, which failed one clone. | 3e82a558 is meant to fix it. We did not try it again. |
+| 137983dc | A read token's 500 globs, under as many user names, grew a shard by 22 MiB in 17 s. On 0.4 they took nothing. | Rationed, and [still open](../docs/known-issues.md#security). Our control grew too, so the figure includes history. |
+
 ## The promise check
 
 | At | Nodes | Result |
 |---|---|---|
 | f764fac7 | 6, with only cuts and lost disks | All 44 rules held. `minority` judged 176 writes, and had judged none on six nodes since the index went. |
+| cb10fe4c | 3 | Void. Another process had its ports. |
+| cb10fe4c | 6, with 13 kinds of fault | **Failed** `answered`, once in 28,904. No other rule broke, and `minority` was not played. |
+
+That fetch, of all refs with `blob:none`, was still at work after 52 s, while a zone was rolled back. It had made about 900 reads and over 1,000 swaps, presumably for its lease.
+Others like it took 5 to 10 s. The load was about 340, which proves nothing, and we did not trace it further.

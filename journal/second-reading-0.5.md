@@ -106,3 +106,13 @@ A third model, which wrote none of them, read these at f764fac7.
 |---|---|
 | ae1b2d9b, Raft on the calls' links | As strict. The test of a memory snapshot moved from HTTP to posts, and the cuts drop what they did. No test has a superseded process *answer* on its peer's link. |
 | 476b2279 and 7fd29042, which delete two scripts of bugs | Both scripts pass. |
+| The formats of ids (4594b486, 12ef3282, c8aac9f7), and three names in the list of uncharged calls | As strict. The packet test now gives its repository a format, so only the libraries' test sees an advertisement that offers two. |
+| 17e7cb00, names as sets | As strict, or stricter: a push without its names now fails. **Eased:** `TestASharedCredentialIsNoHotSpot` no longer bounds reads of names. |
+| Its two new limits: a partition of six to eight nodes, and a recovery of both homes | Accepted, on the ground of two pasts. That a reader can fill a shard is a hole, and is now listed as one. |
+| bcbe7c03, the guards on a unit | Calls came down. **Memory was eased a fourth time.** The workload that had 8,000 allocations in 0.4 now has 16,000, and 1,850 KB for 1,500. The bound of 10,500 now guards a lighter one. |
+| 03188987 and 69146a72, the spare follower and slow leaders | As strict. Only `make simulate` plays a leader's slow disk from end to end. |
+| cacdb9f9 and 8364bf43, silence under strain | Stricter on giving up. **Eased** on starved members, which pass for silent after 4 s, and not 9. |
+| 5e8a6c30, the judge of leaders | **Less strict.** A table of patiences replaced two tests, one of which had real peers that were all late. |
+| cb10fe4c, steady load, new in 0.5 | **Eased.** The gate has 5 s to learn the rate, and not 2, and the slow part lasts 3 s, and not 6. |
+| 57dfad92 and 14add0b5, a starting node | As strict. The counts are still exact. |
+| Earlier easings | Mended: a slow shard that seems down, posts to one key, and one credential's long work. Not mended: the gate's 6 s, `trunk-shard-down.txtar`, and three deleted tests of listings. |
