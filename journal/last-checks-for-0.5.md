@@ -30,6 +30,7 @@ no own or named ref may be absent, and no tip may be old. After each stage came 
 | 137983dc, with names as sets | 3 to 12, in three runs | The stages above, and the outage or partition of each set of members, also while rows moved | Held. Both finds of f764fac7 had gone. |
 | 417c9b1a, with a spare follower | 3 | Cuts, pauses, old and empty disks, `resume`, `recover` | Held |
 | b46282ff, with records that name their shard | 3 to 9, in four runs | Joins and removals between wipes, outages and full disks; wipes while packs followed their slots | Held. Nodes that joined with 110 MiB free left a shard that had no slots down. |
+| 184adfbc, the last | 3, then 6, with a cache and both formats | An upgrade from the real 0.4, empty and old disks, wipes while packs followed their slots | Held |
 
 A second script sent eight kinds of clone, with Git LFS, through a cache whose disk was rotten, lost, full or tiny, and after a purge, a revocation and a restore. All were right.
 
@@ -41,7 +42,7 @@ One check there failed, and was wrong: it asked a backup of 0.4 for callers' nam
 | At | What | Now |
 |---|---|---|
 | 12ef3282 | A leader's bundle had a trailer of SHA-1 in any repository. Every first push needed the catalog group. | Fixed in c8aac9f7. Of 40 races between a first push of each format, each had one winner. |
-| 12ef3282 | A cache repeated the format that a repository had before its first push, which failed one clone. | 3e82a558 is meant to fix it. We did not try it again. |
+| 12ef3282 | A cache repeated the format that a repository had before its first push, which failed one clone. | Fixed in 3e82a558. |
 | 137983dc | A read token's 500 globs, under as many user names, grew a shard by 22 MiB in 17 s. On 0.4 they took nothing. | Rationed, and [still open](../docs/known-issues.md#security). Our control grew too, so the figure includes history. |
 
 ## The promise check
@@ -51,6 +52,14 @@ One check there failed, and was wrong: it asked a backup of 0.4 for callers' nam
 | f764fac7 | 6, with only cuts and lost disks | All 44 rules held. `minority` judged 176 writes, and had judged none on six nodes since the index went. |
 | cb10fe4c | 3 | Void. Another process had its ports. |
 | cb10fe4c | 6, with 13 kinds of fault | **Failed** `answered`, once in 28,904. No other rule broke, and `minority` was not played. |
+| daefbd11 | 3, for 2.3 minutes, with six kinds of fault | All 44 rules held, with 5,709 acknowledged writes. |
+| daefbd11 | 6, for as long, with five kinds | All 44 held, with 4,256. The fault under which `answered` had failed was not among them, so that failure stands. |
 
 That fetch, of all refs with `blob:none`, was still at work after 52 s, while a zone was rolled back. It had made about 900 reads and over 1,000 swaps, presumably for its lease.
 Others like it took 5 to 10 s. The load was about 340, which proves nothing, and we did not trace it further.
+
+One change of the server, 07a464d3, came after these. Only the last run of a cluster's life has it.
+
+## The differential test
+
+Its short games passed at daefbd11. We stopped a few long games of cb10fe4c after 16 minutes, with no verdict. So `make differential` has not run whole on this release.

@@ -113,6 +113,6 @@ A third model, which wrote none of them, read these at f764fac7.
 | 03188987 and 69146a72, the spare follower and slow leaders | As strict. Only `make simulate` plays a leader's slow disk from end to end. |
 | cacdb9f9 and 8364bf43, silence under strain | Stricter on giving up. **Eased** on starved members, which pass for silent after 4 s, and not 9. |
 | 5e8a6c30, the judge of leaders | **Less strict.** A table of patiences replaced two tests, one of which had real peers that were all late. |
-| cb10fe4c, steady load, new in 0.5 | **Eased.** The gate has 5 s to learn the rate, and not 2, and the slow part lasts 3 s, and not 6. |
+| cb10fe4c, steady load, new in 0.5 | **Eased.** The gate has 5 s to learn the rate, and not 2. The slow part also fell from 6 s to 3, until 243b3a2d. |
 | 57dfad92 and 14add0b5, a starting node | As strict. The counts are still exact. |
 | Earlier easings | Mended: a slow shard that seems down, posts to one key, and one credential's long work. Not mended: the gate's 6 s, `trunk-shard-down.txtar`, and three deleted tests of listings. |
