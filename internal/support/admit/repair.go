@@ -16,8 +16,8 @@ const (
 	// repairSteps may be under way while no client has waited for calmAfter, and otherwise one for each coresPerStep.
 	repairSteps, coresPerStep = 64, 4
 	calmAfter                 = time.Second
-	// Each of those few is followed by a rest, of restPerWork times its length and at least minRest. To send what it has read costs as much again.
-	restPerWork, minRest = 2, 10 * time.Millisecond
+	// Each of those few is followed by a rest. It does not grow with the step, which on full cores is mostly a wait for one.
+	minRest = 10 * time.Millisecond
 )
 
 // RepairPace bounds the steps of repair by the clients' wait.
@@ -49,12 +49,11 @@ func (p *RepairPace) Step(ctx context.Context, work func()) error {
 	if err := p.places.Acquire(ctx, places); err != nil {
 		return err
 	}
-	began := time.Now()
 	defer func() {
 		if places == 1 {
 			p.places.Release(1)
 		} else {
-			time.AfterFunc(max(restPerWork*time.Since(began), minRest), func() { p.places.Release(places) })
+			time.AfterFunc(minRest, func() { p.places.Release(places) })
 		}
 	}()
 	work()
