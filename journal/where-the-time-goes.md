@@ -43,3 +43,8 @@ And the floor is a server with no features that does just that, under the same l
 Two more were full with nothing unusual taken, and their advertisements waited 2 to 3 s at the gate. Clients and keys are spread evenly, so the slowest machine sets the tail, for the floor too. Leaders changed 3 times a second, as members saw it.
 
 **So the work is** fewer calls and fewer in series, then cheaper ones. The profile is flat: system calls 18%, allocation 11%, and the table of names 3.6%.
+
+## After it
+
+**The question.** Names are in the log, Raft shares the calls' links, and fewer leaders are replaced. On the same machines in turn, how do `48e27d9f` and this build compare with the floor?
+And does the loss of a zone at the whole target cost a push through the other zones?
