@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 func (d *Disk) StopTasks() {
@@ -44,7 +45,7 @@ func (d *Disk) ExpireUploads(idle time.Duration) { d.expireUploads(idle) }
 
 // DelayReads has a node answer late when it is asked for blocks or packs, and count the bytes.
 func DelayReads(calls *rpc.Server, disk *Disk, by time.Duration, sent *atomic.Int64) {
-	s := server{disk: disk}
+	s := server{disk: disk, pace: admit.NewRepairPace()}
 	for method, serve := range map[rpc.Method]rpc.Handler{methodRead: decoded(s.read), methodGather: s.gather} {
 		calls.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) {
 			reply, err := serve(ctx, body)
@@ -68,7 +69,7 @@ type Link struct {
 
 // Carry has a node answer over the Link when it is asked for blocks or packs.
 func (l *Link) Carry(calls *rpc.Server, disk *Disk) {
-	s := server{disk: disk}
+	s := server{disk: disk, pace: admit.NewRepairPace()}
 	for method, serve := range map[rpc.Method]rpc.Handler{methodRead: decoded(s.read), methodGather: s.gather} {
 		calls.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) {
 			reply, err := serve(ctx, body)
