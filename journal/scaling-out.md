@@ -282,3 +282,5 @@ Do 216 machines of two cores now reach 80% of linear from nine, and what gives w
 
 The hosts took half of about twenty machines, all along. Their shards took 300 to 1,100 ms for a commit, against a mean of 60. A push now waits for its caller's rows and names as well as its branch, so it meets such a shard three times as often.
 Where a slow leader was replaced, its successor led two shards, and was then as slow. Nodes judged a peer slow, and took it back, over 14,000 times.
+
+**The question, again.** Since then names share the rows' read, links gather frames, and a leader that is only busy stays. Do those close the gap between nine machines and 216?
