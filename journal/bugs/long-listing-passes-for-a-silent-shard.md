@@ -10,4 +10,10 @@ That call had the 4 s of any other. The shard's other replies were prompt, so no
 
 **Fix.** A query for over 512 refs has 24 s while most of its shard's members answer. An advertisement still has 10 s in all.
 
+**It failed again,** and the log of slow requests showed that the call that ran out of time was the first, for 256 refs. So the size of the answer was a third wrong guess.
+Every query first replays the shard's log into the tables. Timed with the race detector beside 50 busy loops, that took members a quarter to two thirds of each second of this flood.
+We did not catch a wait of 4 s there, so that replay caused it is still inferred. Every query of the owner tables now has the longer limit.
+
+**What is left.** A caller whose user name has a large owner waits for the replay of strangers' writes, and fails if that takes 10 s.
+
 **Test.** `TestOnlyALengthyCallIsAwaitedWithNoStrainAndOnlyWhileItsShardAnswers`.

@@ -109,10 +109,9 @@ func (c *Client) answerLabelCalls(calls []*labelCall) {
 func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	body, method := message.Encode(req.Fields), proto.MethodLabelled
-	method.Lengthy = slices.ContainsFunc(req, func(q proto.LabelQuery) bool { return q.Limit > maxSmallLimit })
+	body := message.Encode(req.Fields)
 	results, err := c.gather(ctx, refstore.Range{Partial: req[0].Partial}, func(s *shard, answers chan<- partialResult) {
-		s.askForPart(ctx, method, body, answers)
+		s.askForPart(ctx, proto.MethodLabelled, body, answers)
 	})
 	if err != nil && !errors.Is(err, refstore.ErrPartial) {
 		return nil, err

@@ -14,7 +14,7 @@ type Method struct {
 	Name rpc.Method
 	// Bulk replies may be large or late. They must not delay small ones, nor have the member pinged as often.
 	Bulk bool
-	// Lengthy calls read thousands of records, so to be slow says nothing of the shard.
+	// Lengthy calls may read or replay thousands of records, so to be slow says nothing of the shard.
 	Lengthy bool
 	// Linearizable calls see every write that was acknowledged before they began.
 	Linearizable bool
@@ -45,7 +45,7 @@ var (
 	// MethodHistory reads the states that one key has had.
 	MethodHistory = Method{Name: "refs.history", Linearizable: true}
 	// MethodLabelled finds refs by their labels, and MethodLabelDigest sums up all the labels of a repository.
-	MethodLabelled    = Method{Name: "refs.labelled", Linearizable: true}
+	MethodLabelled    = Method{Name: "refs.labelled", Linearizable: true, Lengthy: true}
 	MethodLabelDigest = Method{Name: "refs.label_digest", Linearizable: true}
 	// MethodCensus reads one page of the census.
 	MethodCensus = Method{Name: "refs.census", Bulk: true, Linearizable: true, Poll: WatchPoll}
