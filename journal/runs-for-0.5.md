@@ -99,3 +99,18 @@ The fault checker's nodes share one address unless `--own-hosts` is given, so ea
 | Reads of packs, which each member now makes for its tables | 0.4 | 2.3 | 0.8 | 2.5 |
 
 So the names cost what the index did, and are the first thing to cut: a plain fetch reads eight slots. On the basic load the twelve nodes also hold about 7.5 GiB, where they held 4.5.
+
+## The whole suite, after names went into the log
+
+| Run | What failed | Cause |
+|---|---|---|
+| f764fac7, in CI | `TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo` | [A bug](bugs/slow-shards-shed-no-advertisement.md) that we had only tuned away. It is fixed. |
+| 87aa47a7, with no race detector, at loads up to 380 | Two tests of other clients, and two of the catalog's outage | An empty repository offered two formats, and each first push needed the catalog. Both are fixed. |
+| | The script `lone-tag-and-a-quota` | The log of slow requests read the first update of a push that had none left, and the request panicked. Fixed. |
+| | The script `ssh` | Two scripts added keys under one default name. They now name them. |
+| | `TestTheReadmeWorks` | Untraced. Other clusters were running, and may have had its port. |
+| | `TestALeaderStarvedOfCPUIsReplacedAndNoPushIsLost` | **Untraced.** The leader stayed. A leader must now lag ten times as much as the median, and all were starved. It passed at a load of 100. |
+| 9c09da80 | `TestOnASlowLinkAWipedNodeHasAtMost16MiBOnTheirWay` | The test's own server lacked the new pace of repair. |
+| | A bystander beside `many-refs` got 503, for the third time | [The replay of the tables](bugs/long-listing-passes-for-a-silent-shard.md), by inference. |
+
+**A guard was eased.** A unit whose fetches each name a new branch may make 16,000 allocations, where it had 10,500, since a lone name is two entries of the log. Its second reader [calls that less strict](second-reading-0.5.md).

@@ -284,3 +284,19 @@ The hosts took half of about twenty machines, all along. Their shards took 300 t
 Where a slow leader was replaced, its successor led two shards, and was then as slow. Nodes judged a peer slow, and took it back, over 14,000 times.
 
 **The question, again.** Since then names share the rows' read, links gather frames, and a leader that is only busy stays. Do those close the gap between nine machines and 216?
+
+**At `9c09da80` they took 16,500, which is 63% of linear. Both aims are missed, and the fourth round's 21,100 is not matched,** though that was on other machines, where nine took a fifth more.
+
+| | 24 clusters of 9 | One of 216 |
+|---|---|---|
+| Pushes a second | 26,263 | 16,469; 51 of 331,000 missed |
+| Push p50; p99, ms | 419; 1,704 | 605; 2,319 |
+| Cores of 432: Coppice; the tunnel and the rest; the hosts'; idle | 190; 103; 54; 80 | 157; 122; 56; 92 |
+| For a push: Coppice's CPU, ms; the tunnel's; calls; pings | 7.2; 1.9; 12.3; 0.1 | 9.5; 3.5; 13.5; 0.5 |
+| Mean advertisement; listing; rest of a push, ms | 216; 88; 209 | 403; 370; 238 |
+| New leaders a second, as members saw it | 1.1 | 4.9 |
+
+Calls hardly grow, but each needs packets of its own, as before. The reads that wait for trunk grew most: a listing took four times as long, and a landing 3.4 s.
+
+**The generators counted 25 wrong answers, with no fault given.** In each, an advertisement showed the pusher's own branch at the id of all `f`, which stands in for a tip that cannot be read.
+So a gateway had given up on a shard that was only slow. Such a push changes nothing, and no stale tip was shown. Midway's count was cut off with its output.

@@ -48,3 +48,43 @@ Two more were full with nothing unusual taken, and their advertisements waited 2
 
 **The question.** Names are in the log, Raft shares the calls' links, and fewer leaders are replaced. On the same machines in turn, how do `48e27d9f` and this build compare with the floor?
 And does the loss of a zone at the whole target cost a push through the other zones?
+
+**The redesign misses no push now, but its p99 is 2.2 times that of `48e27d9f`, and eight times the floor's.** These were better machines. "Now" is `9c09da80`. Each column is one run, and they ran in the order floor, `48e27d9f`, now.
+
+| | The floor | `48e27d9f`, half | Now, half | `48e27d9f`, the whole | Now, the whole |
+|---|---|---|---|---|---|
+| A typical push, ms | 45 | 42 | 58 | 112 | 276 |
+| The slowest 1%, ms | 108 | 160 | 168 | 387 | 866 |
+| That p99 by gateway: the median; at 90%; the last | 80; 118; 155 | | | 368; 399; 496 | 866; 892; 910 |
+| Cores of 96: computing | 12 | 19 | 21 | 24 | 31 |
+| in system calls, mostly sending | 15 | 11 | 10 | 13 | 12 |
+| the tunnel, and the rest of the kernel | 27 | 24 | 25 | 30 | 28 |
+| taken by the hosts; waiting for a disk | 5; 2 | 3; 2 | 3; 2 | 3; 2 | 3; 1 |
+| idle | 35 | 36 | 36 | 23 | 21 |
+| Server's CPU for a unit, ms; its calls | 8.9; 23 | 20.3; 25 | 20.7; 33 | 12.4; 20 | 14.2; 19 |
+| Mean at the server, ms: advertisement | | 13 | 19 | 51 | 167 |
+| the push itself; its swap; one commit of Raft | | 19; 11; 6 | 33; 25; 6 | 39; 23; 11 | 116; 83; 23 |
+| a fetch's listing; its pack | | 53; 19 | 63; 21 | 86; 50 | 307; 142 |
+| Largest node, GiB | 4.7 | 1.4 | 3.6 | 1.8 | 3.9 |
+
+**Those are the second pair of runs of this build, and the first was worse.** It came straight after the 3 million branches were made, as that of `48e27d9f` did. Half the target then gave 140 and 472 ms, while 35,000 rows a second
+were being settled, and the whole gave 290 and 1,111. To make the branches took 96 to 97 s, against 42 to 43.
+
+**Why the last are last.** All gateways have the same tail, so it is not theirs. One machine was the fullest in all four runs, and its commits took 85 ms at the whole target, against a mean of 23. Landings were as slow,
+so we take it for trunk's leader, which every advertisement and fetch waits for. It also served a full share of clients.
+
+**What stands in the way** is seven more cores of computing, on machines that are full at about 20% idle. The floor computes on 12 cores, and we on 31. No function has over 5% but system calls and allocation.
+What is new since `48e27d9f` is 2.9 merges of names and 1.7 more swaps for a unit, all through Raft, and the tables on all three members. Next we would take names out of a fetch's wait, and let trunk's leader serve fewer clients.
+
+| Other runs at the whole target | Push p50; p99, ms | Missed |
+|---|---|---|
+| Midway, at `87aa47a7`, on other machines, with 300,000 branches | 240; 3,629 | 1 of 75,000 |
+| The same, with the default grace period, whose notices last longer | 350; a miss | 1.4% |
+| 20 s after every node was killed, with links that never gather frames | 1,122; a miss | 1.3% |
+| The same, as built | 576; 4,341 | 0.2%, all at one generator |
+| **A zone killed and wiped** after 17 s of 40; its clients moved to the others | 1,179; a miss | **17%, nearly all through the other zones** |
+
+- Midway, the tail was one slow gateway that led no shard.
+- After the kills, half of the machines were ready in 6.6 s, 90% in 7.4 and the last in 7.5.
+- Sixteen machines cannot carry the target. No answer was wrong without the zone, and all 47,865 branches were as acknowledged, each fetched whole.
+- No run lasted 15 minutes, and the ordinary day was not run again.
