@@ -112,5 +112,9 @@ So the names cost what the index did, and are the first thing to cut: a plain fe
 | | `TestALeaderStarvedOfCPUIsReplacedAndNoPushIsLost` | **Untraced.** The leader stayed. A leader must now lag ten times as much as the median, and all were starved. It passed at a load of 100. |
 | 9c09da80 | `TestOnASlowLinkAWipedNodeHasAtMost16MiBOnTheirWay` | The test's own server lacked the new pace of repair. |
 | | A bystander beside `many-refs` got 503, for the third time | [The replay of the tables](bugs/long-listing-passes-for-a-silent-shard.md), by inference. |
+| 3e603e48, in a clean clone | A game of the simulation crashed in Go 1.26.8's collector: "gcBgMarkWorker: mode not set" | **Untraced, and not fixed.** A game starts with four threads and goes down to one, which leaves it spare workers. We stopped that run before its end-to-end tests. |
 
 **A guard was eased.** A unit whose fetches each name a new branch may make 16,000 allocations, where it had 10,500, since a lone name is two entries of the log. Its second reader [calls that less strict](second-reading-0.5.md).
+
+[A unit](../docs/performance.md#two-loads-on-one-machine) cost 14.4 ms, 31 calls and 77 packets at 00702a9b, and on an ordinary day 23.4, 52 and 126. At 3e603e48 those are 15.5, 31 and 71, and 21.5, 35 and 62.
+So an ordinary day gained, and the basic load, where each fetch is a stranger's first, did not.
