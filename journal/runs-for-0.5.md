@@ -113,6 +113,7 @@ So the names cost what the index did, and are the first thing to cut: a plain fe
 | 9c09da80 | `TestOnASlowLinkAWipedNodeHasAtMost16MiBOnTheirWay` | The test's own server lacked the new pace of repair. |
 | | A bystander beside `many-refs` got 503, for the third time | [The replay of the tables](bugs/long-listing-passes-for-a-silent-shard.md), by inference. |
 | 3e603e48, in a clean clone | A game of the simulation crashed in Go 1.26.8's collector: "gcBgMarkWorker: mode not set" | **Untraced, and not fixed.** A game starts with four threads and goes down to one, which leaves it spare workers. We stopped that run before its end-to-end tests. |
+| | `TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode`: a large repository was not created in 10 s | **Untraced, and not fixed.** Each takes a second with the race detector on a busy machine, so it was probably starved. |
 
 **A guard was eased.** A unit whose fetches each name a new branch may make 16,000 allocations, where it had 10,500, since a lone name is two entries of the log. Its second reader [calls that less strict](second-reading-0.5.md).
 
