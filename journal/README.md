@@ -21,6 +21,8 @@ These decisions shape the rest. The sections below have every entry by subject.
 | give up some undo when disks fill? | [making-room](making-room.md) |
 | not get faster in proportion to its machines? | [where-the-time-goes](where-the-time-goes.md), [whole-target](whole-target.md), [scaling-out](scaling-out.md) |
 
+The design pages give each idea without its exceptions, which are in [design-details](design-details.md).
+
 ## The data model
 
 - [lines-and-ranks](lines-and-ranks.md): Why a line may repeat objects of its bases, and how ranks keep bases acyclic.
@@ -174,6 +176,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [secret-rotation](secret-rotation.md): Replacing the cluster's secret, and keeping the keys that must outlast it.
 - [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
 - [operating-details](operating-details.md): Rare cases of quotas, configuration and repair.
+- [limits-of-credentials](limits-of-credentials.md): Limits of credentials that were examined and kept.
 - [vouching-for-backups](vouching-for-backups.md): Which slices a backup may build on.
 - [partial-backups](partial-backups.md): Saving the rest of a repository that has a broken branch.
 
@@ -181,6 +184,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 - [admission](admission.md): Admission under overload, and when many clients contend for trunk.
 - [the-gate](the-gate.md): Pacing handshakes and requests by the cores, and telling a burst from an overload.
+- [narrowing-permits](narrowing-permits.md): Permits that narrow while requests are slow.
 - [stretching-timeouts](stretching-timeouts.md): Why a slow cluster is not taken for a dead one.
 - [request-wrapper](request-wrapper.md): One wrapper for every request, and what it could not take over.
 - [connections](connections.md): A newcomer displaces whoever has the most connections.
