@@ -114,3 +114,13 @@ recovers. Only the slowest two machines, or the slowest tenth, are worked around
 At the default `round-trip`, a leader's disk that stalls for 300 ms causes an election, and so does a process that stalls for 160 ms.
 
 A `round-trip` below the default changes nothing.
+
+## Mirrors and backups
+
+A mirror goes by the last tip that it saw on both sides. It cannot show that a ref was forced or deleted here after a recovery or a restore, with another URL, after a push whose outcome it never
+learnt, after a round under another writer's token, for a ref that it never saw on both sides, or for a change that the ref log does not have.
+A server that speaks only Git's protocol version 0 does not name its symbolic refs. There the mirror forces or deletes no ref that has another ref's tip.
+
+A restore drops a change whose credential this cluster has revoked. Once the original repository is purged, or is seen to have been put back to before the backup, that goes by the last 10,000 revocations.
+Release 0.3 recorded none, so a change in one of its backups may be held until it is pushed again.
+Before `prune` removes anything, it reads the files that the kept backups do not share with all those that it would remove.
