@@ -1,8 +1,8 @@
 #!/bin/bash
 # Title: An import refuses a branch as "forced off here" though only a mirror with `--as` moved it, in following the old server.
-# Class: broken (a false refusal). New since 065f5527.
+# Class: broken (a false refusal).
 # Takes: a mirror with a writer's token, and an import with another token
-# Promise: docs/moving-in.md, "An import brings branches"; CHANGELOG.md excepts only commits that "were forced off here".
+# Promise: docs/moving-in.md, an import brings branches.
 # Shows: the old server winds a branch back, the mirror follows, and the old server restores it. The last import then fails. In the control the mirror has its default name.
 # Cause: client/importer/named.go takes no other writer's word that a name is a mirror's.
 . "${BUGS:?run this with ./try}/lib.sh"

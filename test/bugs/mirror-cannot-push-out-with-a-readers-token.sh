@@ -1,6 +1,6 @@
 #!/bin/bash
 # Title: `coppice mirror --push` no longer sends out a ref that its token may read but not change, not even a fast-forward.
-# Class: broken. New since 065f5527.
+# Class: broken.
 # Takes: plain use
 # Promise: docs/moving-in.md, "`--push` sends chosen refs to the old server as they move here"; a ref that "was mirrored, and then pushed to here": "pushes it out, even if forced".
 # Shows: an administrator makes the first copy. A job with a reader's token, or GRANT="--write --refs other/*", then keeps the old server up to date. It holds main for good:

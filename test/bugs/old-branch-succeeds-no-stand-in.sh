@@ -1,10 +1,10 @@
 #!/bin/bash
-# Title: If the branch that stands in for trunk is deleted, none that 065f5527 created takes its place.
+# Title: If the branch that stands in for trunk is deleted, none that release 0.3 created takes its place.
 # Class: broken
-# Takes: plain use, across an upgrade. COPPICE_RELEASE names the program of 065f5527.
+# Takes: plain use, across an upgrade. COPPICE_RELEASE names the program of release 0.3.
 # Promise: docs/users.md, another branch stands in until a repository has its trunk.
 # Shows: a clone checks out nothing, though the branch release is listed. The control creates that branch after the upgrade.
-# Cause: 065f5527 noted no candidates, and nothing says whether a branch's token was limited. See journal/bugs/restored-stand-in-has-no-successor.md.
+# Cause: Release 0.3 noted no candidates, and nothing says whether a branch's token was limited. See journal/bugs/restored-stand-in-has-no-successor.md.
 . "${BUGS:?run this with ./try}/lib_movers.sh"
 NODES=1 REPLICAS=1 FLAGS="--drain 100ms"
 PROGRAM=${COPPICE_RELEASE:?} begin
