@@ -10,6 +10,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -190,14 +191,21 @@ type State struct {
 	IsNew bool
 }
 
-// Update gives some entries, each once, the rows of their new states, and moves the cursor, whose Step it sets.
+// Update gives some entries, each once, the rows of their new states, and moves the cursor, whose Step it sets. It reorders the states.
+//
+// Queries wait for it, so it must cost less for an entry than the shard's own write did. It therefore reads the source rows in
+// order, through one iterator. A Get for each would open every file again.
 func (db *DB) Update(states []State, to Cursor) error {
-	b := batch{db.pebble.NewBatch()}
+	slices.SortFunc(states, func(a, b State) int {
+		return cmp.Or(cmp.Compare(a.Key.Kind, b.Key.Kind), cmp.Compare(a.Key.Repo, b.Key.Repo), cmp.Compare(a.Key.Name, b.Key.Name))
+	})
+	b, before := batch{db.pebble.NewBatch()}, db.view()
 	defer b.Close()
 	for _, s := range states {
-		if err := db.replace(b, s); err != nil {
-			return err
-		}
+		db.replace(b, before, s)
+	}
+	if err := before.Close(); err != nil {
+		return err
 	}
 	to.Step = db.Cursor.Step + 1
 	b.set([]byte{cursorRow}, to.encode())
@@ -208,16 +216,12 @@ func (db *DB) Update(states []State, to Cursor) error {
 	return err
 }
 
-func (db *DB) replace(b batch, s State) error {
+func (db *DB) replace(b batch, before *View, s State) {
 	key := proto.EncodeKey(s.Key)
 	source := append([]byte{sourceRow}, key...)
 	var old, fresh []string
 	if !s.IsNew {
-		stored, err := db.get(source)
-		if err != nil {
-			return err
-		}
-		old = decodeSource(stored)
+		old = decodeSource(before.get(source))
 	}
 	if s.Rev == 0 {
 		b.remove(source)
@@ -235,7 +239,6 @@ func (db *DB) replace(b batch, s State) error {
 	for _, row := range fresh {
 		db.enqueue(b, row)
 	}
-	return nil
 }
 
 // rows returns those of an entry, in order.

@@ -39,6 +39,15 @@ func (db *DB) view() *View {
 // Close returns the first failure of any read.
 func (v *View) Close() error { return v.db.check(cmp.Or(v.failure, v.iterator.Close())) }
 
+// get returns nil for a key that is absent. It is for a View that has made no scan, which would leave its bounds behind.
+func (v *View) get(key []byte) (value []byte) {
+	if v.iterator.SeekPrefixGE(key) { // A key's prefix is all of it.
+		value = v.iterator.Value()
+	}
+	v.failure = cmp.Or(v.failure, v.iterator.Error())
+	return value
+}
+
 // scan yields the rows of a kind that begin with a prefix, and are not before start, each with its value.
 func (v *View) scan(kind byte, start, prefix []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(row, value []byte) bool) {

@@ -1,0 +1,53 @@
+package tables
+
+import (
+	"fmt"
+	"testing"
+
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+type noLines struct{ refstore.RootReader }
+
+func (noLines) LineOf(refstore.Entry) (_ refstore.LineID, last uint32, held bool) { return }
+
+func TestAnUpdateOpensEachFileOnceHoweverManyEntriesItHas(t *testing.T) {
+	const files, entries = 4, 500
+	db, err := Open(t.TempDir(), Schema{
+		Labels:   func(e refstore.Entry) []refstore.Label { return []refstore.Label{{Name: uint64(e.Value[0])}} },
+		Holdings: func(refstore.Entry) []refstore.Holding { return nil },
+		Roots:    noLines{},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	giveAllTo := func(owner byte) {
+		states := make([]State, entries)
+		for i := range states {
+			key := refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: fmt.Sprint("refs/heads/", i)}
+			states[i] = State{Entry: refstore.Entry{Key: key, Value: []byte{owner}}, Rev: int64(owner)}
+		}
+		if err := db.Update(states, Cursor{Rev: int64(owner)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for owner := range byte(files) {
+		giveAllTo(1 + owner)
+		<-db.Save()
+	}
+
+	before := db.pebble.Metrics().FileCache.Hits
+	giveAllTo(99)
+	if opened := db.pebble.Metrics().FileCache.Hits - before; opened >= entries/5 { // Pebble opens a few for itself.
+		t.Errorf("an update of %d entries opened %d files", entries, opened)
+	}
+	view, counts := db.View(), map[uint64]int{}
+	for row := range view.Owners()(nil, nil) {
+		counts[proto.DecodeRow(row).Label.Name]++
+	}
+	if err := view.Close(); err != nil || len(counts) != 1 || counts[99] != entries {
+		t.Errorf("the owners have %v refs: %v", counts, err)
+	}
+}
