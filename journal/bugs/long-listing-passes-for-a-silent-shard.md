@@ -14,6 +14,19 @@ That call had the 4 s of any other. The shard's other replies were prompt, so no
 Every query first replays the shard's log into the tables. Timed with the race detector beside 50 busy loops, that took members a quarter to two thirds of each second of this flood.
 We did not catch a wait of 4 s there, so that replay caused it is still inferred. Every query of the owner tables now has the longer limit.
 
-**What is left.** A caller whose user name has a large owner waits for the replay of strangers' writes, and fails if that takes 10 s.
+**It failed a fourth time,** so the longer limit was no fix. Run whole at a load of 120, the test failed at once in `deep-names`, and then in `deepen-not`, which writes nothing: the replay was still over 10 s behind.
 
-**Test.** `TestOnlyALengthyCallIsAwaitedWithNoStrainAndOnlyWhileItsShardAnswers`.
+**The real cause,** from a profile. The replay read each entry's old rows with a `Get`, which opens every table file that may have the key. With the race detector, Pebble records a stack for each of those.
+`Get` was 95% of the replay. The tables are first flushed after 30 s, and have no files until then, which is why no subtest failed alone.
+
+**Fix.** A step sorts its entries, and reads them through one iterator.
+
+| With the race detector; one run each | Before | After |
+|---|---|---|
+| The tables' updates, as a share of the nodes' CPU beside `many-refs` | 16% | 2% |
+| Longest wait for the tables beside `deep-names` | over 10 s, at a load of 120 | 0.5 s, at a load of over 300 |
+
+**What is left.** A query still waits for the replay of others' writes, though that now costs less than the writes did. Until a stranger under the same user name has 10,000 refs,
+each push is shown them all. That took up to 8 s at a load of 300, with the race detector.
+
+**Tests.** `TestAnUpdateOpensEachFileOnceHoweverManyEntriesItHas` and `TestOnlyALengthyCallIsAwaitedWithNoStrainAndOnlyWhileItsShardAnswers`.

@@ -124,8 +124,8 @@ type Query struct {
 	// Unhurried lets a busy node keep the query for a few milliseconds, to share a call. The queries of a
 	// Read must agree on it.
 	Unhurried bool
-	// Partial gives up on a shard that is down, unless another gateway reaches it. One that is only slow is waited for. The queries
-	// of a Read must agree on it.
+	// Partial gives up on a shard that is down, unless another gateway reaches it. One that is only slow is waited for, and then
+	// fails with admit.ErrOverloaded too. The queries of a Read must agree on it.
 	Partial bool
 	// Below, if set, asks instead for so many of the keys whose names begin with Key's. That must have a NUL, so they share a slot.
 	Below int

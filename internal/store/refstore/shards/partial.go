@@ -28,6 +28,11 @@ func (c *Client) awaitsOnlyDown(results []refstore.Result) bool {
 	})
 }
 
+// isOnlyLate reports whether a part has failed though its shard is up. The caller is to try again, and not to do without it.
+func (c *Client) isOnlyLate(p *readPart) bool {
+	return errors.Is(p.err, refstore.ErrUnavailable) && !errors.Is(p.err, errDown) && !c.Down(p.shard)
+}
+
 // cancelOnceDown watches the shard of a slot until ctx ends, or the timer is stopped.
 func (c *Client) cancelOnceDown(ctx context.Context, slot cluster.Slot, cancel func()) *time.Timer {
 	return panics.AfterFunc(recheckEvery, func() {

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/trace"
@@ -106,6 +107,9 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 			}
 		case part := <-call.answered:
 			call.pending--
+			if isPartial && c.isOnlyLate(part) {
+				part.err = fmt.Errorf("%w: %w", admit.ErrOverloaded, part.err)
+			}
 			if t := trace.Of(ctx); t.Listens() {
 				t.Call("read", c.shard(part.shard).Describe(), call.began)
 			}

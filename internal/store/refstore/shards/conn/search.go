@@ -26,8 +26,8 @@ const (
 	outageTimeout = 250 * time.Millisecond
 )
 
-// Down reports whether a shard has no quorum: most of its members are not alive, or none has been able to answer
-// for a while. It is for a caller that is waiting for the shard, and could do without it.
+// Down reports whether a shard seems to have no quorum: most of its members are not alive, or none has been able to answer
+// for a while. A slow shard can seem so. It is for a caller that loses nothing by doing without the shard, or has waited for it in vain.
 func (p *Pool) Down(id cluster.ShardID) bool {
 	s := p.Shard(id)
 	lives := s.hasMajority(p.Calls.Alive) || s.Patience() > timeouts.ShardCall
@@ -37,12 +37,22 @@ func (p *Pool) Down(id cluster.ShardID) bool {
 	return !lives || !s.failing.IsZero() && time.Since(s.failing) > timeouts.Stretched(timeouts.ShardDown)
 }
 
-// Unreachable is Down, but only while searches keep failing. Pings alone can be late under load.
+// Unreachable reports whether a shard is not worth waiting for. Searches keep failing, and either most of its members are dead or
+// long silent, or the failures have lasted as long as a call may wait. On slow machines one search can fail, and pings be late.
 func (s *Shard) Unreachable() bool {
 	s.mu.Lock()
-	isFailing := !s.failing.IsZero()
+	failing := s.failing
+	if !failing.IsZero() {
+		s.wanted = time.Now()
+	}
 	s.mu.Unlock()
-	return isFailing && s.Pool.Down(s.ID)
+	return !failing.IsZero() && (!s.answersPings() || time.Since(failing) > s.Patience())
+}
+
+// answersPings is false once most of the shard's members are dead or long silent.
+func (s *Shard) answersPings() bool {
+	silence := min(timeouts.Stretched(timeouts.ShardDown), timeouts.ShardCall)
+	return s.hasMajority(func(addr string) bool { return s.Pool.Calls.AliveWithin(addr, silence) })
 }
 
 func (s *Shard) hasMajority(alive func(addr string) bool) bool {
@@ -58,10 +68,7 @@ func (s *Shard) hasMajority(alive func(addr string) bool) bool {
 
 // Patience is how long a call waits for the shard. That stretches under strain, unless most of its members are dead or long silent.
 func (s *Shard) Patience() time.Duration {
-	stretched := timeouts.Stretched(timeouts.ShardCall)
-	silence := min(timeouts.Stretched(timeouts.ShardDown), timeouts.ShardCall)
-	answers := func(addr string) bool { return s.Pool.Calls.AliveWithin(addr, silence) }
-	if stretched > timeouts.ShardCall && s.hasMajority(answers) {
+	if stretched := timeouts.Stretched(timeouts.ShardCall); stretched > timeouts.ShardCall && s.answersPings() {
 		return stretched
 	}
 	return timeouts.ShardCall
