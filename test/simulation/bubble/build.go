@@ -44,7 +44,8 @@ var goEdits = []Edit{
 	after("runtime", "runtime2.go", "\tbubble  *synctestBubble", "process *SimProcess"),
 	after("runtime", "proc.go", "\t\tnewg.bubble = callergp.bubble", "newg.process = callergp.process"),
 	after("runtime", "proc.go", "\tgp.bubble = nil", "gp.process = nil"),
-	after("runtime", "proc.go", "\tmcall(park_m)", "simWoken(gp, reason)"),
+	// A call may be preempted, which the collector's workers must not be as they wake. They are of no process, so they make none.
+	after("runtime", "proc.go", "\tmcall(park_m)", "if gp.process != nil { simWoken(gp, reason) }"),
 	{"time", "sleep.go", "goFunc, f, nil)", "goFunc, simInOwnProcess(f), nil)"},
 
 	// No socket is opened.
