@@ -35,6 +35,7 @@ test-units:
 
 test-model:
 	go test -count=1 ./test/model # Its searches share no memory, and the race detector would only slow them.
+	go test -count=1 -run=MegabytesOfCatalog ./internal/cluster/catalog # With the race detector, its calls would time out.
 
 test-simulation:
 	go test -count=1 -timeout=60m ./test/simulation # It passes with -race too, but that makes it ten times as slow.

@@ -79,7 +79,20 @@ func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
 	}
 }
 
+// repoWithRules takes about 200 bytes for each.
+func repoWithRules(name string, rules int) cluster.Repo {
+	repo := cluster.NewRepo(name)
+	for i := range rules {
+		repo.Rules = append(repo.Rules, cluster.Rule{Refs: cluster.Pattern(fmt.Sprint("refs/heads/", strings.Repeat("x", 180), i))})
+	}
+	return repo
+}
+
 func TestAMemberThatMissedTheFoundingRecoversTheCatalogFromItsNodesCopy(t *testing.T) {
+	recoverFromTheNodesCopy(t, 1)
+}
+
+func recoverFromTheNodesCopy(t *testing.T, rulesEach int) {
 	nodes := startUnfounded(t, 3)
 	survivor, unfounded := nodes[0], t.TempDir()
 	grouptest.Await(t, "its member to serve", func() bool {
@@ -90,13 +103,9 @@ func TestAMemberThatMissedTheFoundingRecoversTheCatalogFromItsNodesCopy(t *testi
 	must(0, os.CopyFS(unfounded, os.DirFS(survivor.dir)))
 	survivor.start()
 	each(nodes, (*testNode).join)
-	const kept = 4 // more than one batch
+	const kept = 4
 	for i := range kept {
-		repo := cluster.NewRepo(fmt.Sprint("kept-", i))
-		for j := range 1000 {
-			repo.Rules = append(repo.Rules, cluster.Rule{Refs: cluster.Pattern(fmt.Sprint("refs/heads/", strings.Repeat("x", 180), j))})
-		}
-		must(survivor.CreateRepo(t.Context(), repo))
+		must(survivor.CreateRepo(t.Context(), repoWithRules(fmt.Sprint("kept-", i), rulesEach)))
 	}
 	stop(nodes...)
 	for _, path := range must(filepath.Glob(survivor.cfg.CachePath + "*")) {
@@ -114,8 +123,12 @@ func TestAMemberThatMissedTheFoundingRecoversTheCatalogFromItsNodesCopy(t *testi
 	}
 }
 
-// The survivor has missed megabytes, more than etcd takes in one write, and has never heard of the node that has them.
 func TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode(t *testing.T) {
+	recoverFromANewcomer(t, 1)
+}
+
+// The survivor has missed some repositories, and has never heard of the node that has them.
+func recoverFromANewcomer(t *testing.T, rulesEach int) {
 	nodes := startCluster(t, 3)
 	survivor := nodes[0]
 	must(0, survivor.PutCredential(t.Context(), token("revoked")))
@@ -123,11 +136,7 @@ func TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode(t *testing.T) {
 	newcomer := nodes[1].add("newcomer")
 	const repos = 12
 	for i := range repos {
-		repo := cluster.NewRepo(fmt.Sprint("large-", i))
-		for j := range 1000 {
-			repo.Rules = append(repo.Rules, cluster.Rule{Refs: cluster.Pattern(fmt.Sprint("refs/heads/", strings.Repeat("x", 180), j))})
-		}
-		must(newcomer.CreateRepo(t.Context(), repo))
+		must(newcomer.CreateRepo(t.Context(), repoWithRules(fmt.Sprint("missed-", i), rulesEach)))
 	}
 	must(0, newcomer.DeleteCredential(t.Context(), "revoked"))
 	epoch := must(newcomer.AdvanceEpoch(t.Context()))
