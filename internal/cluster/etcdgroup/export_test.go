@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,12 +18,14 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 func (m *Member) MajorityFindsSlow(ctx context.Context, leader uint64) bool {
@@ -70,6 +73,19 @@ func (h *Host) ClaimSlow(members func() []uint64) {
 func (m *Member) Stand(ctx context.Context) {
 	e := m.engine.Load()
 	m.stand(ctx, e, e.Lead())
+}
+
+// StopRaftsTimer keeps a running member's Raft from giving a leader up by itself, until restart is called.
+func (m *Member) StopRaftsTimer() (restart func()) {
+	n := m.engine.Load().node
+	set := func(ticks int) {
+		_ = n.do(func() {
+			*field[raft.RawNode, int]("raft", "electionTimeout")(n.raw) = ticks
+			*field[raft.RawNode, int]("raft", "randomizedElectionTimeout")(n.raw) = ticks + rand.N(ticks)
+		})
+	}
+	set(1 << 28)
+	return func() { set(timeouts.ElectionTicks) }
 }
 
 // Position counts the voters that a running member's Raft has come to, and says where its log ends.
