@@ -109,11 +109,11 @@ So the names cost what the index did, and are the first thing to cut: a plain fe
 | | The script `lone-tag-and-a-quota` | The log of slow requests read the first update of a push that had none left, and the request panicked. Fixed. |
 | | The script `ssh` | Two scripts added keys under one default name. They now name them. |
 | | `TestTheReadmeWorks` | Untraced. Other clusters were running, and may have had its port. |
-| | `TestALeaderStarvedOfCPUIsReplacedAndNoPushIsLost` | **Untraced.** The leader stayed. A leader must now lag ten times as much as the median, and all were starved. It passed at a load of 100. |
+| | `TestALeaderStarvedOfCPUIsReplacedAndNoPushIsLost` | The leader stayed, by [a bug that is open](bugs/stalling-leader-keeps-its-shard.md). The test is now marked. |
 | 9c09da80 | `TestOnASlowLinkAWipedNodeHasAtMost16MiBOnTheirWay` | The test's own server lacked the new pace of repair. |
 | | A bystander beside `many-refs` got 503, for the third time | [The replay of the tables](bugs/long-listing-passes-for-a-silent-shard.md), by inference. |
-| 3e603e48, in a clean clone | A game of the simulation crashed in Go 1.26.8's collector: "gcBgMarkWorker: mode not set" | **Untraced, and not fixed.** A game starts with four threads and goes down to one, which leaves it spare workers. We stopped that run before its end-to-end tests. |
-| | `TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode`: a large repository was not created in 10 s | **Untraced, and not fixed.** Each takes a second with the race detector on a busy machine, so it was probably starved. |
+| 3e603e48, in a clean clone | A game of the simulation crashed in Go 1.26.8's collector: "gcBgMarkWorker: mode not set" | [Our own edit of the scheduler](bugs/simulation-preempts-the-collector.md), now fixed. We stopped that run before its end-to-end tests. |
+| | `TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode`: a large repository was not created in 10 s | Its megabytes of JSON took 36 s of CPU with the race detector. They now run without it, and the same steps with small repositories run with it. |
 
 **A guard was eased.** A unit whose fetches each name a new branch may make 16,000 allocations, where it had 10,500, since a lone name is two entries of the log. Its second reader [calls that less strict](second-reading-0.5.md).
 
