@@ -300,3 +300,14 @@ Calls hardly grow, but each needs packets of its own, as before. The reads that 
 
 **The generators counted 25 wrong answers, with no fault given.** In each, an advertisement showed the pusher's own branch at the id of all `f`, which stands in for a tip that cannot be read.
 So a gateway had given up on a shard that was only slow. Such a push changes nothing, and no stale tip was shown. Midway's count was cut off with its output.
+
+## Sixth round: towards 1,000
+
+### A herd at the founders
+
+We started 300 processes on a machine so busy that each had a twentieth of a core. They founded no cluster in 150 s: the three founders took two minutes to elect a leader.
+Each node that waits shook hands with every founder twice a second, and then asked each as often who leads. Among 1,000 that is 2,000 handshakes a second for a founder, or two cores.
+Every node searches in the same way when the catalog group loses its leader.
+
+Past 100 nodes, both pauses now grow with the cluster, and have jitter. The leader was then elected in 25 s, and all 300 had joined after 95 s. **They were still not ready at 150 s:** the starved leader kept losing its place.
+Each is one run, and the machine's other load was not the same. So one machine could not count what grows past 216 nodes, and we put 1,000 processes on the next 216 machines instead.

@@ -148,7 +148,7 @@ func (n *node) checkPeers(ctx context.Context, own string) error {
 
 func (n *node) awaitCluster(ctx context.Context) (identity, error) {
 	sometimes, patience := rate.Sometimes{Interval: 5 * time.Second}, timeouts.Probe
-	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(pause+minIdentifyPause, maxIdentifyPause) {
+	for pause := time.Duration(0); wait.InCrowd(ctx, pause, n.cfg.Expect); pause = min(pause+minIdentifyPause, maxIdentifyPause) {
 		poll := n.askPeers(ctx, patience)
 		if poll.timedOut { // If every handshake is slow, the same wait would fail for ever.
 			patience = min(4*patience, maxPatienceProbes*timeouts.Probe)

@@ -95,7 +95,7 @@ func Open(cfg Config) (*Agent, error) {
 	m := newReplica()
 	f := &follower{
 		addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, replica: m, cache: cache{path: cfg.CachePath},
-		diskFailed: cfg.DiskFailed,
+		expect: cfg.Expect, diskFailed: cfg.DiskFailed,
 	}
 	if err := f.cache.load(m); err != nil {
 		return nil, err

@@ -39,6 +39,8 @@ type follower struct {
 	seeds   []string
 	client  *rpc.Client
 	replica *replica
+	// expect is how many nodes may be founding the cluster, which the replica cannot say until they have.
+	expect int
 	// uncalled reports whether calls to this node are in vain: they fail, or its disk has.
 	uncalled func() bool
 	// memberWaits reports whether this node has a member of the catalog group that has yet to join it.
@@ -156,7 +158,7 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 			}
 			f.mu.Unlock()
 		}
-		if !wait.For(ctx, pause) {
+		if !wait.InCrowd(ctx, pause, max(len(f.replica.State().Nodes), f.expect)) {
 			return ErrUnavailable
 		}
 	}

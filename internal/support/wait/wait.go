@@ -25,6 +25,16 @@ func For(ctx context.Context, d time.Duration) bool {
 // Until is For with a time to wake at.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
 
+// InCrowd is For between two tries at a node that so many callers may be trying at once. Past 100 callers it waits longer
+// in proportion, and with jitter, so that their tries do not take the CPU that the node needs to get ready for them.
+func InCrowd(ctx context.Context, d time.Duration, callers int) bool {
+	const few = 100
+	if callers > few {
+		d = time.Duration(float64(d) * float64(callers) / few * (0.5 + rand.Float64()))
+	}
+	return For(ctx, d)
+}
+
 // phase keeps the beats of different processes apart.
 var phase process.Var[atomic.Int64]
 
