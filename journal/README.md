@@ -195,7 +195,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 ## Measuring speed
 
 - [performance-runs](performance-runs.md): Every run that the performance page has reported.
-- [performance-at-abdc2abd](performance-at-abdc2abd.md): The fuller tables that the performance page had then.
+- [performance-at-abdc2abd](performance-at-abdc2abd.md), [performance-at-3e603e48](performance-at-3e603e48.md): The fuller tables that the performance page had then.
 - [baseline](baseline.md): The first working commit, beside stock Git.
 - [monorepo-baseline](monorepo-baseline.md): What agents cost in a monorepo, at the start.
 - [load-generator](load-generator.md): A load generator that is cheap, and still honest.

@@ -93,7 +93,7 @@ or more were idle. So that machine's disk probably sets the peak. A push takes a
 
 ## At fceb1992
 
-The last comparison, of which [the manual](../docs/performance.md#the-push) has the main rows. `latency` and `peak` ran for 15 s after 5, so their figures do not compare with those above.
+The last comparison, of which [the manual](performance-at-3e603e48.md#the-push) has the main rows. `latency` and `peak` ran for 15 s after 5, so their figures do not compare with those above.
 
 | | 065f5527 | fceb1992 |
 |---|---|---|

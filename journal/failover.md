@@ -161,7 +161,7 @@ The price is that a leader which does die on full machines is replaced after up 
 
 ## With a shard on each machine
 
-`scripts/bench leaders` ran three times at `2e77160f`, on 20 quiet cores. [The page](../docs/performance.md#the-push) has the waits. In one run two landers, one during the freeze and one during the slow disk,
+`scripts/bench leaders` ran three times at `2e77160f`, on 20 quiet cores. [The page](performance-at-3e603e48.md#the-push) has the waits. In one run two landers, one during the freeze and one during the slow disk,
 were advertised no commit that they had, so Git would have sent all of history. The cause was not shown. One suspect is that `Lister.haves` gives none if it cannot read trunk's record, and no samples if it cannot load them.
 
 On a busy machine, one run each: at 2 pushes a second, so that most groups dozed, the longest waits were 350, 441 and 73 ms. With a disk that stalled for only 30 ms at a time, the longest was 381.

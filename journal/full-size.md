@@ -12,7 +12,7 @@ With half of 600 GB on trunk, 3 million branches that have commits of their own,
 - How long do the repair of a lost machine, a blobless clone and a depth-1 clone take?
 
 **It holds the data and the load, but misses the aim for the p99.** There have been two runs. The first, of `89f826be` with the first change below, held the load for
-nine minutes and missed 5,991 pushes in the tenth. [The second](#the-second-run) missed 7, and has [the present figures](../docs/performance.md#at-full-size).
+nine minutes and missed 5,991 pushes in the tenth. [The second](#the-second-run) missed 7, and has [the present figures](performance-at-3e603e48.md#at-full-size).
 
 ## Building the repository
 

@@ -44,7 +44,7 @@ The old generator also called it a wrong answer when it ran out of files to chec
 
 ## The runs
 
-[The manual](../docs/performance.md#two-loads-on-one-machine) has the main figures. The machine was an AMD EPYC with 32 virtual cores. The newer build was `9cc47f3e`, with [the mended distance](distance.md).
+[The manual](performance-at-3e603e48.md#two-loads-on-one-machine) has the main figures. The machine was an AMD EPYC with 32 virtual cores. The newer build was `9cc47f3e`, with [the mended distance](distance.md).
 The six runs alternated, and their cores waited for the host's for 1,330, 2,656, 319, 4, 24 and 4 s. So compare CPU by the last runs alone: exact listings cost 1.4 times on the basic load, and 1.2 times on an ordinary day.
 
 | | `48e27d9f` | `9cc47f3e` |

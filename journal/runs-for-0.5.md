@@ -88,7 +88,7 @@ The fault checker's nodes share one address unless `--own-hosts` is given, so ea
 
 ### What a unit costs
 
-[The figures](../docs/performance.md#two-loads-on-one-machine) are still worse than 0.4's. Exact listings in their simple form cost 44 calls on the basic load and 56 on an ordinary day, and now cost 31 and 52.
+[The figures](performance-at-3e603e48.md#two-loads-on-one-machine) are still worse than 0.4's. Exact listings in their simple form cost 44 calls on the basic load and 56 on an ordinary day, and now cost 31 and 52.
 
 | Calls for a unit, in one run each | Basic: 0.4 | Now | Ordinary: 0.4 | Now |
 |---|---|---|---|---|
@@ -117,5 +117,5 @@ So the names cost what the index did, and are the first thing to cut: a plain fe
 
 **A guard was eased.** A unit whose fetches each name a new branch may make 16,000 allocations, where it had 10,500, since a lone name is two entries of the log. Its second reader [calls that less strict](second-reading-0.5.md).
 
-[A unit](../docs/performance.md#two-loads-on-one-machine) cost 14.4 ms, 31 calls and 77 packets at 00702a9b, and on an ordinary day 23.4, 52 and 126. At 3e603e48 those are 15.5, 31 and 71, and 21.5, 35 and 62.
+[A unit](performance-at-3e603e48.md#two-loads-on-one-machine) cost 14.4 ms, 31 calls and 77 packets at 00702a9b, and on an ordinary day 23.4, 52 and 126. At 3e603e48 those are 15.5, 31 and 71, and 21.5, 35 and 62.
 So an ordinary day gained, and the basic load, where each fetch is a stranger's first, did not.
