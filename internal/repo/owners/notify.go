@@ -72,6 +72,39 @@ func (n *Notifier) NotifyEarly(ctx context.Context, repo cluster.RepoID, ref str
 	return notifying.Wait
 }
 
+// NotifyOfMany tells a pusher of up to refstore.MaxSteps distinct refs, in one swap at each home. It only saves Notify its calls, and
+// leaves every hard case to that. It reports false if it met one.
+func (n *Notifier) NotifyOfMany(ctx context.Context, repo cluster.RepoID, refs []string, pusher refdb.Owner) bool {
+	state, labels, byHolding := n.db.State(), []refstore.Label{labelOf(pusher)}, map[holding][]subject{}
+	for _, ref := range refs {
+		_, due := n.plan(state, refstore.Key{Repo: repo, Name: ref}, labels, 0)
+		for _, s := range due {
+			byHolding[s.holding] = append(byHolding[s.holding], s)
+		}
+	}
+	for h, due := range byHolding {
+		at, stamp := placesOf(state.Rows.Layout(h.layout), repo, h.name), n.db.Epoch()
+		if n.suitsWideNotice(ctx, at, burst{h, stamp}, len(due)) {
+			return false
+		}
+		var homes panics.Group
+		for _, home := range at.homes {
+			txn := refstore.Txn{Partial: true}
+			for _, s := range due {
+				txn.Steps = append(txn.Steps, notice{holding: holding{home, h.group}, ref: s.ref, stamp: stamp}.put())
+			}
+			homes.Go(func() error { _, err := n.db.Store().Swap(ctx, txn); return err })
+		}
+		if homes.Wait() != nil {
+			return false
+		}
+		for _, s := range due {
+			n.stamps.Set(s, stamp)
+		}
+	}
+	return true
+}
+
 func (n *Notifier) notifyAll(ctx context.Context, ref refstore.Key, labels []refstore.Label, watermark cluster.Epoch) (refstore.Fence, error) {
 	state := n.db.State()
 	oldest, due := n.plan(state, ref, labels, watermark)
@@ -113,7 +146,7 @@ func (n *Notifier) plan(state *cluster.State, ref refstore.Key, labels []refstor
 // notify gives one owner a notice at each home, or at the spare of one that is down.
 func (n *Notifier) notify(ctx context.Context, layout *cluster.RowLayout, s subject, stamp cluster.Epoch) error {
 	at := placesOf(layout, s.repo, s.name)
-	if n.suitsWideNotice(ctx, at, burst{s.holding, stamp}) {
+	if n.suitsWideNotice(ctx, at, burst{s.holding, stamp}, 1) {
 		s.ref = allRefs
 	}
 	give := func(to place) error {
@@ -134,11 +167,11 @@ func (n *Notifier) notify(ctx context.Context, layout *cluster.RowLayout, s subj
 	return err
 }
 
-// suitsWideNotice counts a notice, and reports whether its owner is large, or is having more refs changed than rows could hold.
-func (n *Notifier) suitsWideNotice(ctx context.Context, at places, b burst) bool {
+// suitsWideNotice counts some notices, and reports whether their owner is large, or is having more refs changed than rows could hold.
+func (n *Notifier) suitsWideNotice(ctx context.Context, at places, b burst, notices int) bool {
 	counter, _ := n.counts.SetIfAbsent(b, new(atomic.Int64))
-	count := int(counter.Add(1))
-	if count%noticesPerLook != 0 || count > MaxRows {
+	count := int(counter.Add(int64(notices)))
+	if count%noticesPerLook >= notices || count > MaxRows {
 		return count > MaxRows
 	}
 	var queries []refstore.Query

@@ -534,3 +534,26 @@ func TestANoticeIsRenewedInOneSwapAtEachHome(t *testing.T) {
 		t.Errorf("%d notices outlast the old stamp", len(left))
 	}
 }
+
+func TestThePusherOfManyRefsIsToldInOneSwapAtEachHome(t *testing.T) {
+	w, branches := newWorld(t, 3), []string{"a", "b", "c"}
+	notify := func(branches ...string) bool {
+		return w.notifier.NotifyOfMany(t.Context(), testRepo, []string{heads + branches[0], heads + branches[1], heads + branches[2]}, ann)
+	}
+	if got := w.cost(func() { notify(branches...); w.push(ann, branches...) }); got.Swaps != 2+3 {
+		t.Errorf("the push costs %+v", got)
+	}
+	if notices := w.keys(refstore.KindNotice); len(notices) != 2*3 {
+		t.Errorf("there are %d notices", len(notices))
+	}
+
+	w.down.Store(w.shardOf(w.keys(refstore.KindNotice)[0].Key), true)
+	if notify("x", "y", "z") {
+		t.Error("one home passed for both")
+	}
+	before := len(w.keys(refstore.KindNotice))
+	_, err := w.notifier.notifyAll(t.Context(), refKey("x"), []refstore.Label{labelOf(ann)}, 0)
+	if added := len(w.keys(refstore.KindNotice)) - before; err != nil || added != 1 {
+		t.Errorf("the spare was given %d notices: %v", added, err)
+	}
+}

@@ -3,7 +3,6 @@ package refdb
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -146,15 +145,13 @@ func (r *Record) decodeHead(in *wire.Reader) (byte, object.Format, error) {
 	return v, f, in.Err()
 }
 
-var ownersKinds = []refstore.Kind{refstore.KindRows, refstore.KindNotice, refstore.KindNames, refstore.KindSpareNames}
-
 // Decode gives meaning to an entry of the store.
 func Decode(e refstore.Entry) (*Record, error) {
 	r := &Record{Key: e.Key, Version: e.Version}
 	if e.Version == refstore.Absent {
 		return r, nil
 	}
-	if slices.Contains(ownersKinds, e.Key.Kind) { // Package owners writes those, with no header.
+	if e.Key.Kind.ServesListings() { // Package owners writes those, with no header.
 		r.Kind, r.Body = Note, e.Value
 		return r, nil
 	}

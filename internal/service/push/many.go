@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -66,12 +67,27 @@ func (p *push) chooseTrunk(updates []*update) string {
 func (p *push) applyTogether(ctx context.Context, updates []*update, selects func(*update) bool) {
 	var group panics.Group
 	group.SetLimit(maxParallelRefs)
-	for _, u := range unfinished(updates) {
-		if selects(u) {
+	selected := slices.DeleteFunc(unfinished(updates), func(u *update) bool { return !selects(u) })
+	notifies := p.Owner != refdb.Owner{}
+	for some := range slices.Chunk(selected, refstore.MaxSteps) {
+		if refs := movedRefs(some); notifies && len(refs) > 1 {
+			notifies = p.pusher.notifier.NotifyOfMany(ctx, p.Repo.ID, refs, p.Owner)
+		}
+		for _, u := range some {
 			group.Go(func() error { p.apply(ctx, u); return nil })
 		}
 	}
 	_ = group.Wait() // each update has its own error
+}
+
+// movedRefs returns those of some updates that give their ref a new tip.
+func movedRefs(updates []*update) (refs []string) {
+	for _, u := range updates {
+		if !u.New.IsZero() && u.New != u.Old {
+			refs = append(refs, u.Ref)
+		}
+	}
+	return refs
 }
 
 // applyInTurn applies one at a time the refs below a prefix that bring new commits.

@@ -24,7 +24,7 @@ type Consumer struct {
 
 // Batch is the next part of one shard's feed.
 type Batch struct {
-	// Changes are those of some whole swaps. They have no Cursor.
+	// Changes are those of some whole swaps, but for the keys that serve listings. They have no Cursor.
 	Changes []Change
 	// Missed are the slots of which some changes will never be offered.
 	Missed []cluster.Slot

@@ -63,6 +63,12 @@ var Kinds = []Kind{
 // NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.
 var NoteKinds = []Kind{KindQueued, KindOutcome, KindStatus}
 
+// ServesListings reports whether a kind's keys only say which refs a caller is shown. They are most of a shard's writes. They name
+// no pack and no line, and their changes are no events, so a shard's tables and feed leave them out.
+func (k Kind) ServesListings() bool {
+	return k == KindRows || k == KindNotice || k == KindNames || k == KindSpareNames
+}
+
 // SkippedLFS begins the names of the KindAgreement keys which say that history came without its files. Backups keep only those.
 const SkippedLFS = "skipped-lfs"
 

@@ -3,6 +3,7 @@ package refstore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -41,7 +42,7 @@ func (m *Memory) AwaitConsumer(_ context.Context, name string) error {
 	var batch Batch
 	changes := m.changes
 	if behind := changes - f.taken; behind <= len(m.history) {
-		batch.Changes = m.history[len(m.history)-behind:]
+		batch.Changes = slices.DeleteFunc(slices.Clone(m.history[len(m.history)-behind:]), func(c Change) bool { return c.Key.Kind.ServesListings() })
 	} else {
 		for slot := range cluster.Slot(cluster.Slots) {
 			batch.Missed = append(batch.Missed, slot)

@@ -111,6 +111,7 @@ func RunFeed(t *testing.T, store Store, w *Follower) {
 	for _, value := range []string{"1", "2", "", "3", ""} {
 		f.Set(f.Key("busy"), value)
 	}
+	f.Set(refstore.Key{Kind: refstore.KindNotice, Repo: f.Repo, Name: "left out"}, "1")
 	if got := f.AwaitFollower(w); got.Changes != 105 || got.MissedSlots > 0 {
 		t.Errorf("a consumer that kept up had %+v", got)
 	}

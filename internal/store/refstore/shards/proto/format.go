@@ -57,6 +57,14 @@ func DecodeKey(b []byte) (refstore.Key, bool) {
 	return refstore.Key{Kind: refstore.Kind(b[1]), Repo: repo, Name: string(b[entryPrefixBytes:])}, true
 }
 
+// KindOf returns the kind of an entry's key, or of its first two bytes, and otherwise AnyKind.
+func KindOf(b []byte) refstore.Kind {
+	if len(b) < 2 || b[0] != entryMark {
+		return refstore.AnyKind
+	}
+	return refstore.Kind(b[1])
+}
+
 // Span is the etcd keys from Start up to, and not including, End.
 type Span struct{ Start, End []byte }
 

@@ -26,8 +26,8 @@ import (
 // Every member keeps its tables (see package tables) from its own copy of the log, so a swap writes nothing more. A query first
 // brings them up to its own snapshot, and so gets what a scan of that snapshot would (I4).
 //
-// The tables have every key that etcd has, even those of a slot that is arriving or has left. A query goes by the slot table,
-// so a migration needs no code here.
+// The tables have every key that does not serve listings, even those of a slot that is arriving or has left. A query goes by the
+// slot table, so a migration needs no code here.
 //
 //	What a member finds                          What it does
 //	------------------------------------------   ------------------------------------------------------
@@ -207,7 +207,7 @@ func (r *replica) replay(db *tables.DB, v snapshot) (err error) {
 		next.Rev, err = r.readLog(v, next.Rev, func(c change) error {
 			if size >= derivedBytes && c.number == 0 {
 				return errEnough
-			} else if !proto.AllEntries.Contains(c.key) {
+			} else if !c.isRecord() {
 				return nil
 			}
 			e, err := c.entry(0)
@@ -236,12 +236,15 @@ func scanSome(db *tables.DB, v snapshot) error {
 		return errDeriving
 	}
 	span, count := proto.Span{Start: db.Cursor.Unscanned, End: proto.AllEntries.End}, 0
+	if kind := proto.KindOf(span.Start); kind.ServesListings() {
+		span.Start = proto.SpanOfKind(kind).End
+	}
 	const outdated = 0 // in place of a revision, for a key that the tables have in another state
 	differing := map[string]int64{}
 	for found, err := range v.walk(span, false) {
 		if err != nil {
 			return err
-		} else if len(differing) == derivedKeys {
+		} else if len(differing) == derivedKeys || proto.KindOf(found.Key).ServesListings() {
 			span.End = bytes.Clone(found.Key)
 			break
 		}

@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/tables"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 )
@@ -324,4 +325,28 @@ func TestALineOutlastsThatOfTheSameIDInAnotherRepository(t *testing.T) {
 	s.Set(s.Key("b0"), "")
 	s.WantRoot("r0")
 	restored.WantRoot("r0", "b0")
+}
+
+func TestTheTablesLeaveOutTheKeysThatServeListings(t *testing.T) {
+	s, others := newSite(t), siteLines
+	for _, kind := range refstore.Kinds {
+		s.Set(refstore.Key{Kind: kind, Repo: s.Repo, Name: "one of each"}, "1")
+		if !kind.ServesListings() {
+			others++
+		}
+	}
+	check := func(how string) {
+		s.leader(1).meddle(t, func(db *tables.DB) {
+			view, count := db.View(), 0
+			for range view.Sources(proto.AllEntries) {
+				count++
+			}
+			if err := view.Close(); err != nil || count != others {
+				t.Errorf("after %s the tables have %d keys, and not %d: %v", how, count, others, err)
+			}
+		})
+	}
+	check("a replay")
+	s.restart(func() { s.must(os.RemoveAll(s.dir)) })
+	check("a scan")
 }

@@ -76,7 +76,7 @@ func (f *feeder) offerLog(ctx context.Context) error {
 				if h, err = f.handoverAt(v.at(c.rev)); h != nil && c.rev > f.at.rev+1 {
 					h, err = nil, errEnough
 				}
-			case !c.task && proto.AllEntries.Contains(c.key):
+			case !c.task && c.isRecord():
 				var swapped refstore.Change
 				swapped.Before, swapped.Entry, err = v.states(c, 0)
 				batch.Changes, size = append(batch.Changes, swapped), size+len(c.key)+len(c.value)+len(swapped.Before.Value)

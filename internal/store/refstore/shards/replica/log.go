@@ -26,6 +26,11 @@ type change struct {
 	task bool
 }
 
+// isRecord reports whether the tables and the feed have any use for the change.
+func (c change) isRecord() bool {
+	return proto.AllEntries.Contains(c.key) && !proto.KindOf(c.key).ServesListings()
+}
+
 // entry returns the state that the change left, in memory of its own.
 func (c change) entry(headBytes int) (e refstore.Entry, err error) {
 	e.Key, _ = proto.DecodeKey(c.key)
