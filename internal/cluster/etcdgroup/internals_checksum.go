@@ -53,7 +53,7 @@ func interceptDatabase(server *etcdserver.EtcdServer, known *commits) (*checkedS
 	committing.UnsafeCreateBucket(changesBucket)
 	*indexerOf(server) = &checkedIndexer{ConsistentIndexer: *indexerOf(server), commits: known}
 	committing.Unlock()
-	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
+	store := &checkedStore{WatchableKV: server.KV(), index: indexOf(server.KV()), damaged: make(signal, 1)}
 	*storeOf(server) = store
 	*applierOf(server) = server.NewUberApplier() // The first has the store unwrapped.
 	return store, store.Restore(server.Backend())
@@ -62,6 +62,8 @@ func interceptDatabase(server *etcdserver.EtcdServer, known *commits) (*checkedS
 // checkedStore wraps each database that etcd gives its store: the member's own, and then any copy from a leader.
 type checkedStore struct {
 	mvcc.WatchableKV
+	// index is the field in which that keeps its own.
+	index *storeIndex
 	// database is nil during a restore, which cannot end while a transaction is open.
 	database atomic.Pointer[checkedBackend]
 	// damaged is raised by a read that meets a damaged row.
@@ -77,7 +79,7 @@ func (s *checkedStore) Restore(database backend.Backend) error {
 	}
 	s.database.Store(nil)
 	defer s.database.Store(checked)
-	checked.restoring.Store(indexOf(s.WatchableKV))
+	checked.restoring.Store(s.index)
 	if err := s.WatchableKV.Restore(checked); err != nil || !checked.scannedDamage {
 		return err
 	}

@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -67,7 +68,9 @@ func exercise(t *testing.T, wrap func(mvcc.WatchableKV) mvcc.KV) (lines []string
 			}
 			tx.End()
 		default:
-			found, err := store.Range(t.Context(), key(), [][]byte{nil, {}, key()}[n%3], mvcc.RangeOptions{
+			first := key()
+			note(condition(t, store, first), modified(store, first, revision+int64(n%3-1)))
+			found, err := store.Range(t.Context(), first, [][]byte{nil, {}, key()}[n%3], mvcc.RangeOptions{
 				Rev: revision, Limit: random.Int64N(8), CountOnly: n%7 == 0, FastKeysOnly: n%2 == 0, WithTotalCount: n%5 == 0,
 			})
 			note(err, found.Count)
@@ -79,10 +82,36 @@ func exercise(t *testing.T, wrap func(mvcc.WatchableKV) mvcc.KV) (lines []string
 	return lines
 }
 
+// condition returns what etcd would compare of a key. Its transaction has been asked about another.
+func condition(t *testing.T, store mvcc.KV, key []byte) (answer string) {
+	tx := store.Read(Brief, traceutil.TODO())
+	defer tx.End()
+	_, _ = tx.Range(t.Context(), []byte{1}, nil, RangeOptions{})
+	found, err := tx.Range(t.Context(), key, nil, RangeOptions{})
+	for _, kv := range found.KVs {
+		answer += fmt.Sprint(kv.Key, kv.ModRevision, kv.CreateRevision, kv.Version)
+	}
+	return fmt.Sprint(answer, found.Count, found.Rev, err)
+}
+
+// modified is ReadTx.Modified, or what etcd's own store makes of that question.
+func modified(store mvcc.KV, key []byte, revision int64) string {
+	if checked, ok := store.(*checkedStore); ok {
+		tx := checked.open(Brief)
+		defer tx.End()
+		return fmt.Sprint(tx.Modified(key, revision))
+	}
+	found, err := store.Range(context.Background(), key, nil, RangeOptions{Rev: revision})
+	if len(found.KVs) == 0 {
+		return fmt.Sprint(0, err)
+	}
+	return fmt.Sprint(found.KVs[0].ModRevision, err)
+}
+
 func TestTheIndexAnswersAndCompactsAsEtcdsOwnDoes(t *testing.T) {
 	t.Parallel()
 	want := exercise(t, func(plain mvcc.WatchableKV) mvcc.KV { return plain })
-	got := exercise(t, func(plain mvcc.WatchableKV) mvcc.KV { return &checkedStore{WatchableKV: plain} })
+	got := exercise(t, func(plain mvcc.WatchableKV) mvcc.KV { return &checkedStore{WatchableKV: plain, index: indexOf(plain)} })
 	for i := range want {
 		if got[i] != want[i] {
 			t.Fatalf("answer %d is %q, and etcd's is %q", i, got[i], want[i])

@@ -33,11 +33,20 @@ type RangeOptions = mvcc.RangeOptions
 
 // ReadTx is a read of this member's own copy, which is stale unless it follows ReadIndex or a confirmed Leadership.
 // No compaction starts while it is open.
-type ReadTx struct{ txn mvcc.TxnRead }
+type ReadTx struct {
+	txn   mvcc.TxnRead
+	index storeIndex
+}
 
 // Read opens a transaction, which the caller must End. See KeepOpen.
 func (s *Server) Read(mode ReadMode) ReadTx {
-	return ReadTx{s.e.store.WatchableKV.Read(mode, untraced)}
+	return s.e.store.open(mode)
+}
+
+// open takes the index second, since a restore replaces that only while no transaction is open.
+func (s *checkedStore) open(mode ReadMode) ReadTx {
+	txn := s.WatchableKV.Read(mode, untraced)
+	return ReadTx{txn, *s.index}
 }
 
 // untraced takes no notes, so all may share it.
@@ -50,19 +59,35 @@ func (s *checkedStore) Write(*traceutil.Trace) mvcc.TxnWrite { return s.Watchabl
 
 // Read implements mvcc.KV. It assumes that etcd reads briefly only to decide a write's conditions.
 func (s *checkedStore) Read(mode ReadMode, _ *traceutil.Trace) mvcc.TxnRead {
-	tx := s.WatchableKV.Read(mode, untraced)
+	tx := s.open(mode)
 	if mode == Brief {
-		return withoutValues{tx}
+		return &withoutValues{TxnRead: tx.txn, index: tx.index}
 	}
-	return tx
+	return tx.txn
 }
 
 // withoutValues reads the index alone. etcd would fetch and copy a key's value to compare its revision.
-type withoutValues struct{ mvcc.TxnRead }
+// It assumes that etcd is done with the answer for one condition before it asks about the next.
+type withoutValues struct {
+	mvcc.TxnRead
+	index storeIndex
 
-func (tx withoutValues) Range(ctx context.Context, key, end []byte, options RangeOptions) (*mvcc.RangeResult, error) {
+	answer mvcc.RangeResult
+	found  [1]*mvccpb.KeyValue
+	key    mvccpb.KeyValue
+}
+
+func (tx *withoutValues) Range(ctx context.Context, key, end []byte, options RangeOptions) (*mvcc.RangeResult, error) {
 	options.FastKeysOnly = string(key) != planKey // A log that format 0 left may compare that value.
-	return tx.TxnRead.Range(ctx, key, end, options)
+	if end != nil || options != (RangeOptions{FastKeysOnly: true}) {
+		return tx.TxnRead.Range(ctx, key, end, options)
+	}
+	tx.answer = mvcc.RangeResult{Rev: tx.Rev()}
+	if modified, created, version, absent := tx.index.Get(key, tx.Rev()); absent == nil {
+		tx.key.Key, tx.key.ModRevision, tx.key.CreateRevision, tx.key.Version = key, modified.Main, created.Main, version
+		tx.found[0], tx.answer.KVs, tx.answer.Count = &tx.key, tx.found[:], 1
+	}
+	return &tx.answer, nil
 }
 
 // End closes the transaction.
@@ -70,6 +95,20 @@ func (tx ReadTx) End() { tx.txn.End() }
 
 // Revision returns the latest revision that the transaction can see.
 func (tx ReadTx) Revision() int64 { return tx.txn.Rev() }
+
+// Modified is Range for one key's ModRevision, which is zero if the key was absent. It allocates nothing.
+func (tx ReadTx) Modified(key []byte, revision int64) (int64, error) {
+	switch {
+	case revision <= 0:
+		revision = tx.txn.Rev()
+	case revision > tx.txn.Rev():
+		return 0, ErrFutureRevision
+	case revision < tx.txn.FirstRev():
+		return 0, ErrCompacted
+	}
+	modified, _, _, _ := tx.index.Get(key, revision) // It fails only for a key that was absent.
+	return modified.Main, nil
+}
 
 // Range returns the keys from start up to end. A nil end asks for start alone, and an empty one for all after it too.
 func (tx ReadTx) Range(start, end []byte, options RangeOptions) ([]*mvccpb.KeyValue, error) {

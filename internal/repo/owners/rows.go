@@ -76,7 +76,10 @@ func placesOf(layout *cluster.RowLayout, repo cluster.RepoID, name uint64) (p pl
 	return p
 }
 
-func (p place) head() string { return strconv.FormatUint(p.name, 36) + "." + strconv.Itoa(p.salt) }
+func (p place) head() string {
+	name := strconv.AppendUint(make([]byte, 0, 32), p.name, 36)
+	return string(strconv.AppendInt(append(name, '.'), int64(p.salt), 10))
+}
 
 // prefix begins the names of all the place's keys.
 func (p place) prefix() string {

@@ -139,12 +139,22 @@ func decodeTier(value []byte, most int) (members []Member, below size) {
 		return n
 	}
 	below = size{int(next()), int(next())}
+	const usualBytes, usualTextBytes = 16, 48 // of a member, as it is stored and as it is read
+	expected := min(max(most, 0), len(value)/usualBytes+1)
+	var texts strings.Builder
+	if len(value) > 0 {
+		members = make([]Member, 0, expected)
+		texts.Grow(expected * usualTextBytes)
+	}
 	for last := (Member{}); len(members) < most; members = append(members, last) {
 		older, same, length := next(), next(), next()
 		if !isWhole || same > uint64(len(last.Text)) || length > uint64(len(value)) {
 			break
 		}
-		last, value = Member{last.Text[:same] + string(value[:length]), last.Stamp - int64(older)}, value[length:]
+		start := texts.Len()
+		texts.WriteString(last.Text[:same])
+		texts.Write(value[:length])
+		last, value = Member{texts.String()[start:], last.Stamp - int64(older)}, value[length:]
 	}
 	return members, below
 }

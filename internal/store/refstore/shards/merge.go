@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/batch"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // mergeBytes closes a batch of merges.
@@ -112,14 +111,12 @@ func newMergeBatcher(s *shard) batch.Batcher[*mergePart] {
 
 // merge makes one trip for all the parts.
 func (s *shard) merge(parts []*mergePart) {
-	ctx, cancel := timeouts.WithLimit(context.Background(), timeouts.ShardCall, s.Patience)
-	defer cancel()
 	request := make(proto.MergeRequest, len(parts))
 	for i, p := range parts {
 		request[i] = p.Merge
 	}
 	var reply proto.MergeReply
-	err := s.Call(ctx, proto.MethodMerge, message.Encode(request.Fields), reply.Fields)
+	err := s.Call(context.Background(), proto.MethodMerge, message.Encode(request.Fields), reply.Fields)
 	if err == nil && len(reply) != len(parts) {
 		err = message.ErrMalformed
 	}

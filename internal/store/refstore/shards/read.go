@@ -328,7 +328,7 @@ func (s *shard) askForFetch(ctx context.Context, queries []refstore.Query) ([]re
 
 func (s *shard) askBy(ctx context.Context, m proto.Method, queries []refstore.Query) ([]refstore.Result, error) {
 	var reply proto.ReadReply
-	if err := s.Call(ctx, m, proto.EncodeQueries(queries), reply.Fields); err != nil {
+	if err := s.Repeat(ctx, m, proto.EncodeQueries(queries), reply.Fields); err != nil {
 		return nil, err
 	}
 	return s.results(queries, reply)

@@ -85,6 +85,11 @@ func (s *Shard) LastSeen() *Sighting { return s.seen.Load() }
 func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply message.Fields) error {
 	ctx, cancel := timeouts.WithLimit(ctx, timeouts.ShardCall, func() time.Duration { return s.patienceFor(m) })
 	defer cancel()
+	return s.Repeat(ctx, m, body, reply)
+}
+
+// Repeat is Call for a caller whose context ends no later than the shard's Patience does.
+func (s *Shard) Repeat(ctx context.Context, m proto.Method, body []byte, reply message.Fields) error {
 	for {
 		addr, err := s.Locate(ctx)
 		if err != nil {

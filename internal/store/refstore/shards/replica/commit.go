@@ -62,9 +62,15 @@ func (r *replica) commit(proposals []*proposal) {
 		ops = append(ops, signature)
 	}
 	first := len(ops)
+	// Most entries have one swap, which costs each member less as the entry itself. But etcd logs no transaction that only compares.
+	isNested := len(proposals) > 1 || len(proposals[0].txn.Success) == 0
 	for _, p := range proposals {
 		tableRev = min(tableRev, p.tableRev)
-		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}})
+		if isNested {
+			ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}})
+		} else {
+			conditions, ops = append(conditions, p.txn.Compare...), append(ops, p.txn.Success...)
+		}
 	}
 	began := time.Now()
 	done, err := r.propose(&pb.TxnRequest{Compare: append(conditions, unchanged(proto.TableKey, tableRev)), Success: ops}, sideloads...)
@@ -81,7 +87,7 @@ func (r *replica) commit(proposals []*proposal) {
 			p.reply.Verdict = proto.Busy
 		case err != nil:
 			p.reply.Verdict = proto.Unknown
-		case !done.Succeeded || !done.Responses[first+i].GetResponseTxn().Succeeded:
+		case !done.Succeeded, isNested && !done.Responses[first+i].GetResponseTxn().Succeeded:
 			p.reply.Verdict = proto.Overtaken
 		default:
 			p.reply = proto.SwapReply{Verdict: proto.Applied, Version: proto.VersionAt(p.generation, done.Header.Revision)}

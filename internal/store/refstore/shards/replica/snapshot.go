@@ -114,13 +114,7 @@ func (v snapshot) walk(s proto.Span, withValues bool) iter.Seq2[*mvccpb.KeyValue
 }
 
 // modified returns the revision that last wrote a key, or zero if the key is absent.
-func (v snapshot) modified(key []byte) (int64, error) {
-	found, err := v.txn.Range(key, nil, etcdgroup.RangeOptions{Rev: v.rev, FastKeysOnly: true})
-	if err != nil || len(found) == 0 {
-		return 0, err
-	}
-	return found[0].ModRevision, nil
-}
+func (v snapshot) modified(key []byte) (int64, error) { return v.txn.Modified(key, v.rev) }
 
 // get returns a key's stored value and the revision that wrote it, or zero if the key is absent.
 func (v snapshot) get(key []byte) ([]byte, int64, error) {
