@@ -30,3 +30,6 @@ We did not catch a wait of 4 s there, so that replay caused it is still inferred
 each push is shown them all. That took up to 8 s at a load of 300, with the race detector.
 
 **Tests.** `TestAnUpdateOpensEachFileOnceHoweverManyEntriesItHas` and `TestOnlyALengthyCallIsAwaitedWithNoStrainAndOnlyWhileItsShardAnswers`.
+
+**Found on the way, by reading.** `reused-folders` bounds how fast clients can raise the epoch. Nodes that waited for a new one woke at random within half a second, and each raised it unless it had heard of another's.
+With a slow catalog all three could. A proposal now names the epoch that it raises (`TestNodesThatAskTogetherAdvanceTheEpochOnce`). No run was seen to fail so.

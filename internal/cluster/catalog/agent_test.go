@@ -196,6 +196,15 @@ func TestAProposalThatIsSentTwiceIsAppliedOnce(t *testing.T) {
 	}
 }
 
+func TestNodesThatAskTogetherAdvanceTheEpochOnce(t *testing.T) {
+	at := head{Epoch: 7}
+	for range 3 {
+		if at = must(at.next(proposal{Advance: true, From: 7})).head; at.Epoch != 8 {
+			t.Errorf("the epoch went from 7 to %d", at.Epoch)
+		}
+	}
+}
+
 func TestACommitMayTakeLongerThanOneCall(t *testing.T) {
 	nodes := startCluster(t, 3)
 	for _, n := range nodes {

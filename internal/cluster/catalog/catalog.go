@@ -105,6 +105,8 @@ type proposal struct {
 	Adds string `json:",omitempty"`
 	// Advance raises the epoch. No one waits for that to spread.
 	Advance bool `json:",omitempty"`
+	// From, if set, is the only epoch to raise. So nodes that ask together raise it once, however slow a commit is.
+	From cluster.Epoch `json:",omitempty"`
 	// term, unless it is zero, is the Raft term in which the proposer must still lead. Such a proposal never leaves its node.
 	term uint64
 }
@@ -253,7 +255,8 @@ func (c *Catalog) NextEpoch(ctx context.Context) (cluster.Epoch, error) {
 	if epoch := c.State().Epoch; epoch > known {
 		return epoch, nil
 	}
-	return c.AdvanceEpoch(ctx)
+	made, err := c.propose(ctx, proposal{Advance: true, From: known})
+	return made.Epoch, err
 }
 
 // CreateRepo gives the repository an id and stores it, or fails with ErrExists or a Refusal.

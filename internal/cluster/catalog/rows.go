@@ -96,7 +96,7 @@ func (h head) next(p proposal) (change, error) {
 	h.Format, h.Stamp = format, p.Stamp
 	h.Revision++
 	h.Epoch = max(h.Epoch, 1)
-	if p.Advance {
+	if p.Advance && (p.From == 0 || h.Epoch <= p.From) {
 		h.Epoch++
 	}
 	if p.Edits {
