@@ -77,7 +77,7 @@ var (
 	// Listing is how long a listing waits for a shard before it asks whether that shard is down. It outlasts
 	// an election, because a ref that is left out can cost its owner a refused push.
 	Listing time.Duration
-	// ShardDown is how long no member must answer for a shard to be down. It outlasts an election with a split vote.
+	// ShardDown is how long its members must be silent, or have no leader, for a shard to seem down. It outlasts a split vote.
 	ShardDown time.Duration
 	// ShardCall is how long a read or a swap waits for a shard that has no quorum, or a slot that has no owner.
 	ShardCall time.Duration

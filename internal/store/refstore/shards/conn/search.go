@@ -77,8 +77,7 @@ func (s *Shard) Patience() time.Duration {
 // patienceFor is Patience for one kind of call. A lengthy one has longer, for as long as the shard is up.
 func (s *Shard) patienceFor(m proto.Method) time.Duration {
 	const lengthyCalls = 6
-	answers := func(addr string) bool { return s.Pool.Calls.AliveWithin(addr, timeouts.ShardDown) }
-	if m.Lengthy && s.hasMajority(answers) && !s.Unreachable() {
+	if m.Lengthy && s.answersPings() && !s.Unreachable() {
 		return lengthyCalls * timeouts.ShardCall
 	}
 	return s.Patience()
