@@ -5,7 +5,8 @@ LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 ISOMORPHIC_GIT_VERSION := 1.47.2
 PYTHON         := $(firstword $(wildcard /usr/bin/python3) python3)
 FUZZTIME       ?= 20s
-PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 7) / 8)))
+CORES          := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+PACKAGES_AT_ONCE ?= $(shell echo $$((($(CORES) + 7) / 8)))
 SEED           ?= 1
 ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters-grace disasters wear rot stories fleet outages lying-bucket one-zone misleading cached
 
@@ -16,22 +17,24 @@ build: ## Build bin/coppice.
 
 # End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
 RACE_TEST := GORACE=atexit_sleep_ms=0 go test -race -count=1 -timeout=60m
-# Most packages run many clusters at once, so each gets eight cores; with fewer, their elections starve.
+# Most packages run a cluster for each core that they see. So each is shown only its share, or their elections starve.
+SHARED_TEST := GOMAXPROCS=$(shell echo $$(($(CORES) / $(PACKAGES_AT_ONCE)))) $(RACE_TEST) -p $(PACKAGES_AT_ONCE)
 # The SERIAL ones are long but use one core, so they run beside the others, in two halves. The LONGEST start first.
 SERIAL  := $(addprefix internal/,maintain server/gateway service/fetch service/push service/mergequeue)
 LONGEST := $(addprefix test/,operations faults scenarios attacks differential)
 
 test: lint programs ## Lint, then run every test with the race detector.
-	go list -race -export -test ./... >/dev/null # This compiles on every core.
+	go list -race -export -test ./... >/dev/null # These two compile on every core, so no test runs beside them.
+	go run -race ./test/devcluster/prebuild
 	$(MAKE) -j5 test-serial-run test-serial-skip test-units test-model test-simulation
-	$(RACE_TEST) -p $(PACKAGES_AT_ONCE) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v -e /test/model -e '/test/simulation$$')
+	$(SHARED_TEST) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v -e /test/model -e '/test/simulation$$')
 	go test -count=1 -p 1 -run=TheCostOfAPush ./test/scenarios ./test/load # Alone, since a starved command outlasts caches, and makes more calls.
 
 test-serial-%:
 	$(RACE_TEST) -$*='[a-m]$$' $(SERIAL:%=./%)
 
 test-units:
-	$(RACE_TEST) -p $(PACKAGES_AT_ONCE) $$(go list ./... | grep -v -e /coppice/test/ $(SERIAL:%=-e '/%$$'))
+	$(SHARED_TEST) $$(go list ./... | grep -v -e /coppice/test/ $(SERIAL:%=-e '/%$$'))
 
 test-model:
 	go test -count=1 ./test/model # Its searches share no memory, and the race detector would only slow them.

@@ -19,7 +19,7 @@ import (
 )
 
 // The releases whose clusters must open, by their commits.
-const release1, release2, release3, release4 = "bd82da2", "2f65cbc", "065f5527", "48e27d9f"
+const release1, release2, release3, release4 = devcluster.Release1, devcluster.Release2, devcluster.Release3, devcluster.Release4
 
 // releases has what a later one calls each.
 var releases = map[string]string{release1: "0.1 or 0.2", release2: "0.1 or 0.2", release3: "0.3", release4: "0.4"}

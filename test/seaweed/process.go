@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-var binary = sync.OnceValues(build)
+var binary = sync.OnceValues(Binary)
 
 // Process is one server of an Engine. Only one goroutine at a time may use it.
 type Process struct {

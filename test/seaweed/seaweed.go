@@ -135,8 +135,8 @@ func await(t testing.TB, what string, try func(context.Context) error) {
 	}
 }
 
-// build returns the path of the binary, which Go keeps in its build cache. SEAWEEDFS_BINARY names another.
-func build() (string, error) {
+// Binary returns the path of the program, which Go keeps in its build cache. SEAWEEDFS_BINARY names another.
+func Binary() (string, error) {
 	if path := os.Getenv("SEAWEEDFS_BINARY"); path != "" {
 		return filepath.Abs(path)
 	}
