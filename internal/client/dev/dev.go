@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -156,11 +157,11 @@ func (m *manifest) tryPrepare(ctx context.Context, settings map[string]string, d
 func (m *manifest) furnish(ctx context.Context, settings map[string]string) error {
 	client := &api.Client{URL: m.Nodes[0].URL, Token: m.Token}
 	for name, value := range settings {
-		if err := applySetting(ctx, client, name, value); err != nil {
+		if err := insist(ctx, client, http.MethodPut, "/settings/"+name, api.NewValue{Value: value}); err != nil {
 			return fmt.Errorf("setting %s: %w", name, err)
 		}
 	}
-	err := client.Do(ctx, http.MethodPost, "/repos", api.Repo{Name: demoRepo}, &api.Repo{})
+	err := insist(ctx, client, http.MethodPost, "/repos", api.Repo{Name: demoRepo})
 	refusal, ok := errors.AsType[*api.Error](err)
 	existsAlready := ok && refusal.Status == http.StatusConflict
 	if err == nil || existsAlready {
@@ -169,17 +170,18 @@ func (m *manifest) furnish(ctx context.Context, settings map[string]string) erro
 	return fmt.Errorf("creating the repository %s: %w", demoRepo, err)
 }
 
-// settingTries allows for a shard that is slow to take a setting, as on a busy machine just after the start.
-const settingTries = 10
-
-func applySetting(ctx context.Context, client *api.Client, name, value string) (err error) {
-	for range settingTries {
-		err = client.Do(ctx, http.MethodPut, "/settings/"+name, api.NewValue{Value: value}, &struct{}{})
-		if problem, ok := errors.AsType[*api.Error](err); !ok || problem.Status != http.StatusGatewayTimeout {
-			break
+// insist repeats a call until it is carried out or refused. Just after the start, a busy machine may be slow, shed the
+// call, or change a leader.
+func insist(ctx context.Context, client *api.Client, method, path string, in any) error {
+	const tries, pause = 30, time.Second
+	for try := 1; ; try++ {
+		err := client.Do(ctx, method, path, in, &struct{}{})
+		problem, answered := errors.AsType[*api.Error](err)
+		refused := answered && problem.Status < http.StatusInternalServerError && problem.Status != http.StatusTooManyRequests
+		if err == nil || refused || try == tries || !wait.For(ctx, pause) {
+			return err
 		}
 	}
-	return err
 }
 
 func (m *manifest) greet(out io.Writer, dir string) {

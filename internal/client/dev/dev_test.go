@@ -1,28 +1,27 @@
 package dev
 
 import (
-	"io"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-
-	"coppice.dev/coppice/internal/server/api"
 )
 
-func TestASettingThatIsNotYetEnforcedIsSentAgain(t *testing.T) {
+func TestTheStartOutlastsABusyCluster(t *testing.T) {
+	answers := []int{
+		http.StatusGatewayTimeout, http.StatusOK, // to the setting
+		http.StatusTooManyRequests, http.StatusGatewayTimeout, http.StatusConflict, // to the repository, which the second call made
+	}
 	var calls atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		if calls.Add(1) < 3 {
-			w.WriteHeader(http.StatusGatewayTimeout)
-			io.WriteString(w, `{"status": 504, "error": "the change is saved"}`)
-			return
-		}
-		io.WriteString(w, "{}")
+		status := answers[min(int(calls.Add(1)), len(answers))-1]
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `{"status": %d, "error": %q}`, status, http.StatusText(status))
 	}))
 	defer server.Close()
-	if err := applySetting(t.Context(), &api.Client{URL: server.URL}, "grace", "2s"); err != nil || calls.Load() != 3 {
+	m := &manifest{Nodes: []*process{{URL: server.URL}}}
+	if err := m.furnish(t.Context(), map[string]string{"grace": "2s"}); err != nil || int(calls.Load()) != len(answers) {
 		t.Errorf("after %d calls: %v", calls.Load(), err)
 	}
 }
