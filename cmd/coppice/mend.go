@@ -124,7 +124,7 @@ func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ 
 			return report, api.Persist(func() error {
 				return client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost"), nil, &struct{}{})
 			})
-		} else if stuck {
+		} else if stuck || report.LostPacks+report.LostFormerPacks == 0 { // Another round would read every ref for nothing.
 			showReport(cmd.ErrOrStderr(), report)
 			return report, errors.Join(failure, fmt.Errorf("%s is still damaged; try a clone that has what is missing, or give up what "+
 				"is lost by deleting those refs or force-pushing them", repo))

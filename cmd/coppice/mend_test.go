@@ -95,6 +95,28 @@ func TestAMendThatAnotherHasOutrunPasses(t *testing.T) {
 	}
 }
 
+// A recovery can break refs and lose no pack.
+func TestAMendSeeksNoMoreOnceACheckHasFoundNoLoss(t *testing.T) {
+	clone := gittest.New(t)
+	clone.Run("commit", "--allow-empty", "--message", "first")
+	var searches atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/lost") && !r.URL.Query().Has("restorable") {
+			searches.Add(1)
+		}
+		_, _ = io.WriteString(w, `{"done": true}`)
+	}))
+	defer node.Close()
+	t.Setenv("COPPICE_URL", node.URL)
+	t.Setenv("COPPICE_TOKEN", "token")
+	cmd := &cobra.Command{}
+	cmd.SetContext(t.Context())
+	cmd.SetErr(io.Discard)
+	if _, err := runMend(cmd, "repo", clone.Dir, ""); err == nil || searches.Load() != 1 {
+		t.Errorf("after %d searches the mend gave %v", searches.Load(), err)
+	}
+}
+
 // The node lists no loss, so whatever it has marked by the end of the round was never sought.
 func TestAMendFromABackupGivesUpNothingThatItHasNotSought(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
