@@ -8,7 +8,8 @@ FUZZTIME       ?= 20s
 CORES          := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 PACKAGES_AT_ONCE ?= $(shell echo $$((($(CORES) + 7) / 8)))
 SEED           ?= 1
-ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters-grace disasters wear rot stories fleet outages lying-bucket one-zone misleading cached
+ONLY           ?= twenty-four nine six-machines five-replicas bucket three usual-limits trust-disks disasters-six disasters-grace disasters \
+                  both-formats-disasters wear rot stories fleet outages lying-bucket one-zone misleading cramped cached both-formats
 
 .PHONY: build test test-units test-model test-simulation lint format long faults simulate simulate-bugs promises differential fuzz programs help
 
