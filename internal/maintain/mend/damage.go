@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
+	"iter"
 	"math"
 	"slices"
 
@@ -26,26 +26,16 @@ var maxDamaged = limit.Of(10_000, 5)
 // A salvage leaves the gap on the old line. So this also stops any slow push that has not seen the loss, which could otherwise
 // borrow the gap after the mend's last check.
 func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo, after string) (refs []*refdb.Record, next string, _ error) {
-	lenders, private := soundPrefixes{}, 0
-	for r, err := range m.store.RefDB.ScanAfter(ctx, repo.ID, after) {
+	isDue := func(r *refdb.Record) bool {
+		if r.Line.Shared() { // The first page has them all.
+			return after == ""
+		}
+		return next == ""
+	}
+	private := 0
+	for r, err := range m.damaged(ctx, repo, refstore.KindRef, after, isDue) {
 		if err != nil {
 			return nil, "", err
-		}
-		isFull := next != "" && after != ""
-		if isFull || r.Key.Kind != refstore.KindRef { // The rest are pins.
-			break
-		}
-		isDue := next == ""
-		if r.Line.Shared() { // The first page has them all.
-			isDue = after == ""
-		}
-		if !isDue {
-			continue
-		}
-		if damaged, err := m.isDamaged(ctx, repo, r, lenders); err != nil {
-			return nil, "", err
-		} else if !damaged {
-			continue
 		}
 		refs = append(refs, r)
 		if !r.Line.Shared() {
@@ -53,6 +43,9 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo, after string) 
 		}
 		if private == maxDamaged && next == "" {
 			next = r.Ref()
+		}
+		if next != "" && after != "" {
+			break
 		}
 	}
 	if len(refs) > 0 && after == "" {
@@ -77,53 +70,80 @@ func (m *Mender) DamagedPins(ctx context.Context, repo *cluster.Repo, after stri
 	if err != nil {
 		return nil, "", cannot("%q is not the next of an earlier page", after)
 	}
-	lenders := soundPrefixes{}
-	for r, err := range m.store.RefDB.Page(ctx, repo.ID, refstore.KindPin, string(key), maxDamaged) {
+	for r, err := range m.damaged(ctx, repo, refstore.KindPin, string(key), m.store.RefDB.Restorable) {
 		if err != nil {
 			return nil, "", err
 		}
-		next = hex.EncodeToString([]byte(r.Key.Name))
-		if m.store.RefDB.Restorable(r) {
-			pins = append(pins, r)
+		if pins = append(pins, r); len(pins) == maxDamaged {
+			next = hex.EncodeToString([]byte(r.Key.Name))
+			break
 		}
 	}
-	var failure error
-	pins = slices.DeleteFunc(pins, func(r *refdb.Record) bool {
-		var damaged bool
-		if failure == nil {
-			damaged, failure = m.isDamaged(ctx, repo, r, lenders)
-		}
-		return !damaged
-	})
 	slices.SortStableFunc(pins, func(a, b *refdb.Record) int { return cmp.Compare(lendersFirst(a), lendersFirst(b)) })
-	return pins, next, failure
+	return pins, next, nil
 }
 
 func lendersFirst(r *refdb.Record) line.Rank { return cmp.Or(r.Line.Rank, math.MaxUint32) }
 
+// damaged yields those records of a kind, after a name, that are due and rest on a lost pack.
+func (m *Mender) damaged(
+	ctx context.Context, repo *cluster.Repo, kind refstore.Kind, after string, isDue func(*refdb.Record) bool,
+) iter.Seq2[*refdb.Record, error] {
+	return func(yield func(*refdb.Record, error) bool) {
+		lenders := soundPrefixes{}
+		for page, err := range m.store.RefDB.Pages(ctx, repo.ID, kind, after) {
+			page = slices.DeleteFunc(page, func(r *refdb.Record) bool { return !isDue(r) })
+			if err == nil {
+				err = m.readLenders(ctx, repo.ID, page, lenders)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, r := range page {
+				if isDue(r) && m.isDamaged(ctx, repo, r, lenders) && !yield(r, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // soundPrefixes has, for each line that has been read, the position after which its first gap begins.
 type soundPrefixes map[line.ID]line.Position
 
-func (m *Mender) isDamaged(ctx context.Context, repo *cluster.Repo, r *refdb.Record, lenders soundPrefixes) (bool, error) {
+// lendersPerRead bounds the records that one call brings.
+const lendersPerRead = 256
+
+// readLenders adds the lines that some records borrow.
+func (m *Mender) readLenders(ctx context.Context, repo cluster.RepoID, borrowers []*refdb.Record, lenders soundPrefixes) error {
+	var unread []line.Name
+	for _, r := range borrowers {
+		for _, base := range r.Line.Bases {
+			if _, known := lenders[base.ID]; !known {
+				lenders[base.ID], unread = math.MaxUint32, append(unread, base.Name)
+			}
+		}
+	}
+	for names := range slices.Chunk(unread, lendersPerRead) {
+		records, err := m.store.RefDB.RemainingLines(ctx, repo, names)
+		if err != nil {
+			return err
+		}
+		for _, lender := range records {
+			if gap := lender.Line.FirstLost(); gap != nil {
+				lenders[lender.Line.ID] = gap[0].After
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Mender) isDamaged(ctx context.Context, repo *cluster.Repo, r *refdb.Record, lenders soundPrefixes) bool {
 	if r.Line.FirstLost() != nil {
 		if sound, err := m.store.NewReader(repo).Open(r.Line).Unsevered(ctx); err != nil || sound.Intact(sound.Visible()) != nil {
-			return true, nil
+			return true
 		}
 	}
-	for _, base := range r.Line.Bases {
-		if _, known := lenders[base.ID]; !known {
-			lender, err := m.store.RefDB.Line(ctx, repo.ID, base.Name)
-			if err != nil && !errors.Is(err, refdb.ErrNoLine) {
-				return false, err
-			}
-			lenders[base.ID] = math.MaxUint32
-			if err == nil && lender.Line.FirstLost() != nil {
-				lenders[base.ID] = lender.Line.FirstLost()[0].After
-			}
-		}
-		if base.Position > lenders[base.ID] {
-			return true, nil
-		}
-	}
-	return false, nil
+	return slices.ContainsFunc(r.Line.Bases, func(base line.Base) bool { return base.Position > lenders[base.ID] })
 }

@@ -403,25 +403,17 @@ func (db *DB) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, 
 	}
 }
 
-// recordsPerPage is how many records Scan reads at a time.
-var recordsPerPage = limit.Of(1024, 7)
+// A scan may be stopped early, so its first page is short. Each of the others is twice the last, up to maxRecordsPerPage.
+const maxRecordsPerPage = 1024
+
+var firstRecordsPerPage, tipsPerPage = limit.Of(64, 7), limit.Of(16<<10, 112)
 
 // Scan yields every ref of a repository, and then every pin. The caller may take its time over each.
 func (db *DB) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
-	return db.ScanAfter(ctx, repo, "")
-}
-
-// ScanAfter is Scan, less the refs up to a name.
-func (db *DB) ScanAfter(ctx context.Context, repo cluster.RepoID, after string) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
-		for _, r := range [...]refstore.Range{{Kind: refstore.KindRef, After: after}, {Kind: refstore.KindPin}} {
-			r.Repo, r.Limit = repo, recordsPerPage
-			for e, err := range db.inPages(ctx, r) {
-				var record *Record
-				if err == nil {
-					record, err = Decode(e)
-				}
-				if !yield(record, err) || err != nil {
+		for _, kind := range [...]refstore.Kind{refstore.KindRef, refstore.KindPin} {
+			for r, err := range singly(db.Pages(ctx, repo, kind, "")) {
+				if !yield(r, err) || err != nil {
 					return
 				}
 			}
@@ -429,29 +421,64 @@ func (db *DB) ScanAfter(ctx context.Context, repo cluster.RepoID, after string) 
 	}
 }
 
-// ScanTips is Scan for just the refs' tips, which are far smaller.
-func (db *DB) ScanTips(ctx context.Context, repo cluster.RepoID) iter.Seq2[Tip, error] {
-	return tipsOf(db.inPages(ctx, refstore.Range{Kind: refstore.KindRef, Repo: repo, HeadBytes: db.HeadBytes(repo), Limit: 16 * recordsPerPage}))
+// Pages is Scan for the records of one kind whose keys sort after a name.
+func (db *DB) Pages(ctx context.Context, repo cluster.RepoID, kind refstore.Kind, after string) iter.Seq2[[]*Record, error] {
+	all := refstore.Range{Kind: kind, Repo: repo, After: after, Limit: firstRecordsPerPage}
+	return func(yield func([]*Record, error) bool) {
+		for page, err := range db.inPages(ctx, all, maxRecordsPerPage) {
+			records := make([]*Record, len(page))
+			for i := 0; i < len(page) && err == nil; i++ {
+				records[i], err = Decode(page[i])
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(records, nil) {
+				return
+			}
+		}
+	}
 }
 
-// inPages lists all of a range, by its Limit at a time. It holds no revision of a shard while it yields.
-func (db *DB) inPages(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
-	return func(yield func(refstore.Entry, error) bool) {
-		for r, more := r, true; more; {
+// ScanTips is Scan for just the refs' tips, which are far smaller.
+func (db *DB) ScanTips(ctx context.Context, repo cluster.RepoID) iter.Seq2[Tip, error] {
+	all := refstore.Range{Kind: refstore.KindRef, Repo: repo, HeadBytes: db.HeadBytes(repo), Limit: tipsPerPage}
+	return tipsOf(singly(db.inPages(ctx, all, tipsPerPage)))
+}
+
+// inPages lists all of a range, whose Limit is that of the first page. It holds no revision of a shard while it yields.
+func (db *DB) inPages(ctx context.Context, r refstore.Range, maxLimit int) iter.Seq2[[]refstore.Entry, error] {
+	return func(yield func([]refstore.Entry, error) bool) {
+		for r := r; ; r.Limit = min(2*r.Limit, maxLimit) {
 			var page []refstore.Entry
 			for e, err := range db.store.List(ctx, r) {
 				if err != nil {
-					yield(e, err)
+					yield(nil, err)
 					return
 				}
 				page, r.After = append(page, e), e.Key.Name
 			}
-			for _, e := range page {
-				if !yield(e, nil) {
+			if !yield(page, nil) || len(page) < r.Limit {
+				return
+			}
+		}
+	}
+}
+
+// singly yields what some pages hold.
+func singly[T any](pages iter.Seq2[[]T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for page, err := range pages {
+			if err != nil {
+				yield(*new(T), err)
+				return
+			}
+			for _, item := range page {
+				if !yield(item, nil) {
 					return
 				}
 			}
-			more = len(page) == r.Limit
 		}
 	}
 }
