@@ -35,7 +35,7 @@ func TestALeaderStarvedOfCPUIsReplacedAndNoPushIsLost(t *testing.T) {
 }
 
 func starveALeader(t *testing.T) {
-	knownbug.ExpectRace(t, "stalling-leader-keeps-its-shard", "gave up waiting for another leader")
+	knownbug.ExpectRace(t, "stalling-leader-keeps-its-shard", "the starved node still leads")
 	s := open(t)
 	leaderOf := func(status catalog.Status) string { return status.Groups[len(status.Groups)-1].Leader }
 	name := leaderOf(s.awaitStatus("health", healthy))
@@ -43,11 +43,16 @@ func starveALeader(t *testing.T) {
 	s.sendTo(s.others(leader)...)
 	stopWriters := s.startWriters()
 	stopStarving := s.starve(leader)
-	s.awaitStatus("another leader", func(status catalog.Status) bool {
-		return leaderOf(status) != "" && leaderOf(status) != name
-	})
+	replaced, deadline := false, time.Now().Add(timeout)
+	for !replaced && time.Now().Before(deadline) {
+		now := leaderOf(s.awaitStatus("an answer", func(catalog.Status) bool { return true }))
+		replaced = now != "" && now != name
+	}
 	s.awaitProgress()
 	stopStarving()
 	s.sendTo(s.Nodes...)
 	stopWriters()
+	if !replaced && !t.Failed() { // The mark must excuse nothing else.
+		t.Error("the starved node still leads")
+	}
 }
