@@ -88,7 +88,7 @@ func (s *server) tipToRestore(ctx context.Context, r request, current *refdb.Rec
 	}
 	if len(pins) == 0 || pins[0].Tip.IsZero() {
 		return object.ID{}, notFound("%s was not force-pushed or deleted within the grace period of %v, "+
-			"or its history has been given up for want of disk space",
+			"or its history has been purged, or given up for want of disk space",
 			current.Ref(), s.Catalog.State().Grace)
 	}
 	if undone >= 0 {
