@@ -95,6 +95,8 @@ type Change struct {
 	Candidate *Candidate `json:"candidate,omitempty"`
 	Place     int        `json:"place,omitempty"`
 	Became    object.ID  `json:"became,omitzero"`
+	// InReview says that it had passed alone, and lacked an approval, when it was last judged.
+	InReview bool `json:"in_review,omitempty"`
 	// Run is that of the Candidate.
 	Run *Run `json:"run,omitempty"`
 	// PassedOn is the tip on which it last passed alone. Strikes counts the batches that have failed with it.

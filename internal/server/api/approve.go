@@ -52,6 +52,10 @@ func (s *server) approveChange(ctx context.Context, r request) (Change, error) {
 	if err := reporting.Wait(); err != nil {
 		return Change{}, unfinished("some of the change's commits may have been approved, and not all; try again: %v", err)
 	}
+	if c.InReview {
+		c.InReview = false
+		_ = q.Admit(ctx, c) // The queue's next round then judges it. Otherwise some later one does.
+	}
 	described, err := describeChanges(ctx, r, q, c)
 	return described[0], err
 }

@@ -1,7 +1,6 @@
 package mergequeue
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +91,7 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 		a.superseded = earlier.Ref
 	}
 	noRoom := checkRoom(ctx, q, c)
-	if noRoom != nil && !errors.Is(noRoom, errQueueFull) {
+	if noRoom != nil && !errors.Is(noRoom, errQueueFull) && !errors.Is(noRoom, errReviewsFull) {
 		return result, noRoom
 	}
 	if earlier != nil && earlier.Reason == checks.TimedOut {
@@ -119,9 +118,9 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 		return result, &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
 			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, todo)}
 	}
-	if noRoom != nil { // A new version takes an old one's place.
-		if err := r.survey(ctx); err != nil || len(r.outdated) == 0 {
-			return result, cmp.Or(err, noRoom)
+	if noRoom != nil {
+		if err := r.insist(ctx, noRoom); err != nil {
+			return result, err
 		}
 	}
 	queued := r.record
@@ -170,13 +169,33 @@ func (r *revision) noteLanded(ctx context.Context, earlier *checks.Change, as ob
 // checkRoom gives each part of a queue its share of the bounds, so that a push need read only one.
 func checkRoom(ctx context.Context, q *checks.Queue, c *change) error {
 	sample, err := q.Sample(ctx, c.tip)
-	all := checks.Parts * len(sample)
-	own := checks.Parts * len(slices.DeleteFunc(sample, func(other *checks.Change) bool { return other.Credential.ID != c.caller.Credential }))
-	reserved := all < 2*crowdedChanges && own < crowdedChanges/reserveShare
-	if all >= crowdedChanges && !reserved {
+	isFull := func(inReview bool, crowd int) bool {
+		rivals := slices.DeleteFunc(slices.Clone(sample), func(other *checks.Change) bool { return other.InReview != inReview })
+		all := checks.Parts * len(rivals)
+		own := checks.Parts * countOf(rivals, func(other *checks.Change) bool { return other.Credential.ID == c.caller.Credential })
+		reserved := all < 2*crowd && own < crowd/reserveShare
+		return all >= crowd && !reserved
+	}
+	switch {
+	case isFull(false, crowdedChanges):
 		return errQueueFull
+	case isFull(true, crowdedReviews):
+		return errReviewsFull
 	}
 	return err
+}
+
+// insist returns a refusal for want of room, unless the change needs none: it has its approvals, or takes an old version's place.
+func (r *revision) insist(ctx context.Context, noRoom error) error {
+	if errors.Is(noRoom, errReviewsFull) {
+		if lacks, err := r.lacksApproval(ctx); err != nil || !lacks {
+			return err
+		}
+	}
+	if err := r.survey(ctx); err != nil || len(r.outdated) > 0 {
+		return err
+	}
+	return noRoom
 }
 
 func recordedSubject(c commit) string { return fmt.Sprintf("%.120s", c.subject()) }

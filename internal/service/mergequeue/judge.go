@@ -21,7 +21,8 @@ const candidatesProbed = 16
 // A change of which anything cannot be read sits the round out: it is neither landed nor dropped, and holds up no other.
 func (t *tending) judge(ctx context.Context, branch *branchView, changes []*checks.Change) (entries []*entry, _ error) {
 	var unsaved []*checks.Change
-	for _, c := range changes {
+	judged := t.toJudge(changes)
+	for _, c := range judged {
 		switch {
 		case c.Unsettled():
 			unsaved = append(unsaved, c)
@@ -41,6 +42,9 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 	t.applyNewRules(ctx, entries)
 	t.readVerdicts(ctx, entries)
 	t.findGone(ctx, entries)
+	for _, e := range entries {
+		e.noteReview()
+	}
 	revoked := t.resolveCredentials(ctx, entries)
 	entries = slices.DeleteFunc(entries, func(e *entry) bool {
 		if e.unread != nil {
@@ -60,7 +64,7 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		return e.Stage != checks.Waiting
 	})
 	err = t.save(ctx, slices.Concat(beneath, unsaved)) // Those go first, since a saved change forgets its commits.
-	if err == nil && len(t.unread) == 0 {
+	if err == nil && len(t.unread) == 0 && len(judged) == len(changes) {
 		err = t.queue.NoteSought(ctx, changes)
 	}
 	if err != nil {
