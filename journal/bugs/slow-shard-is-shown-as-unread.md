@@ -18,7 +18,7 @@ A read that runs out of time at any other shard is refused as overloaded, which 
 | 300 ms | 4 | 0 |
 | 600 ms, at which no election ends | 141, the first after 2 s with no quorum | 47, each after a wait of 4 s or an outage as long |
 
-Each figure is from one run.
+Each figure is from one run. One run on 216 full machines then had no wrong answer in 483,499 pushes, and missed 19.
 
 **Cost.** Members that run but have no quorum hold up others' pushes for the first 4 s, where it was 2. Dead and paused ones are given up on as soon as before, since a search of silent members takes 1.5 s anyway.
 
