@@ -124,6 +124,7 @@ func (n *node) startPacks(context.Context) error {
 			disk.Close()
 			return fmt.Errorf("stamping the pack store: %w", err)
 		}
+		disk.Held = n.host.Held
 		disk.SetRefilling(n.empty && !n.catalog.Newcomer())
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)

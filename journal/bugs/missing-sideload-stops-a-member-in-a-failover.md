@@ -23,5 +23,20 @@ travels without it. A store that was emptied or damaged still says so, and still
 
 **Test.** `TestAnEntryIsSentAgainWithoutASideloadThatHasBeenDeleted` deletes one of two sideloads of an uncommitted entry. Before the fix its group stopped for good.
 
-**What is left,** by reasoning. A member that restarts cannot tell a deleted sideload from one that it never kept, and cuts its log there. So if a majority crash within a second of
-committing such an entry, before any disk has noted the commit, its other swaps could be lost. To close that, a disk must put off deleting a pack that an uncommitted entry names.
+## The loss that this left (fixed)
+
+A member that restarts cannot tell a deleted sideload from one that it never kept, and cuts its log there. So if a majority crashed within a second of
+committing such an entry, before any disk had noted the commit, the writes after it were lost. We found that by reasoning. The model had missed it, since it deleted a pack only after its entry had committed.
+
+The old rule was a second write after each raise of the watermark. It did not cover an entry that came after the raise. Nor did it bind the worker that deletes, which reads the watermark for itself.
+
+| Option | Result |
+|---|---|
+| The worker writes once more before it deletes | Not built. Its order to delete can come at any later time, and the same pack may have been sent again by then. |
+| Take every absent sideload for one that may have been lost | Not built. A plain power cut could then commit a push without its pack. |
+| The disk records the epochs that it has deleted, and no log is cut for those | Not built. It is new durable state, and a follower that is sent the entry without the pack needs it too. |
+| **A node deletes no sideload of an entry that its disk does not know to be committed** | Chosen. The log already has the names, so nothing is stored, and the second write has gone. |
+
+A copy that is held stays until the next scan for orphans. A stopped member's holds are read from its log, even before the node has started it.
+
+**Tests.** `TestAWriteOutlivesACrashJustAsAnEarlierSideloadIsDeleted` lost an acknowledged write without the holds. `sideload.pml` now deletes at any time, and fails `WITHOUT_HOLDING`.

@@ -62,7 +62,7 @@ func TestTheFenceHoldsAndNeedsEachOfItsParts(t *testing.T) {
 
 func TestAPushAppliesOnceAndWithItsPack(t *testing.T) {
 	check(t, map[string][]string{
-		"sideload.pml": {"WAITING", "RESENDING", "CUTTING", "SECOND_WRITE", "KEEPING", "COUNTING", "NOTING"},
+		"sideload.pml": {"WAITING", "RESENDING", "CUTTING", "HOLDING", "KEEPING", "COUNTING", "NOTING"},
 		"forward.pml":  {"VOIDING", "ORDER", "HISTORY", "TICKET_EPOCH", "GATEWAY_REVISION"},
 	})
 }

@@ -9,6 +9,7 @@
 #define COUNT(a)    (a[0] + a[1] + a[2])
 #define MAJORITY(a) (COUNT(a) >= 2)
 #define MAY_SEND    (pack[leader] || storing[leader] || knows[leader] || bare[leader])
+#define HELD(m)     (storing[m] || logging[m] || logged[m] && !knows[m])
 /* What a member reports to a rejoin. */
 #define WHOLE(m)    (logged[m] && (pack[m] || knows[m]))
 #define HAD(m)      (logged[m] && !storing[m] || noted[m])
@@ -22,7 +23,7 @@ bool logging[3], storing[3], acked[3];
 /* A member that may have lost the pack waits for the rejoin's rule. It is bare if that has let it keep the entry. */
 bool waits[3], bare[3];
 byte leader;
-bool committed, confirmed, deleting;
+bool committed, confirmed;
 /* synced has the members that have ever had the pack on disk. */
 bool synced[3];
 
@@ -85,15 +86,15 @@ active [3] proctype member() {
 		!waits[m] && !logging[m] && !storing[m] && (logged[m] || !committed && !(logged[a] && logged[b])) ->
 		leader = m; acked[0] = false; acked[1] = false; acked[2] = false
 	}
-	/* If the swap lost, its pack is an orphan. It is deleted after a write that tells a quorum of the commit. */
-#ifdef WITHOUT_SECOND_WRITE
-	:: d_step { committed -> deleting = true; pack[m] = false }
+	/* If the swap lost, or came after the watermark had passed its pack, that is an orphan. Word to delete it may come at any time. */
+#ifdef WITHOUT_HOLDING
+	:: d_step { pack[m] -> pack[m] = false }
 #else
-	:: d_step { committed && (logged[0] && knows[0]) + (logged[1] && knows[1]) + (logged[2] && knows[2]) >= 2 -> deleting = true; pack[m] = false }
+	:: d_step { pack[m] && !HELD(m) -> pack[m] = false }
 #endif
 	:: assert((!committed || COUNT(logged) >= 2 - COUNT(lost)) && (!confirmed || COUNT(logged) > 0))
 #ifdef SHOW_PROGRESS
-	:: assert(!deleting)
+	:: assert(!(committed && pack[m] && !HELD(m)))
 #endif
 	od
 }

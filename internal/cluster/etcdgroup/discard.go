@@ -16,7 +16,12 @@ const asideDir = "aside"
 
 // clear empties the member's folder. Its data is deleted only if the leader has said that the group has
 // all of it. Otherwise it is set aside: it is damaged, or from before a recovery, or of another history.
-func (m *Member) clear(own Report, redundant bool) error {
+func (m *Member) clear(own Report, redundant bool) (err error) {
+	defer func() {
+		if err == nil {
+			m.resetHolds(Progress{})
+		}
+	}()
 	hasNothing := own.empty() && !own.Damaged
 	if redundant || hasNothing {
 		return discard(m.dir)

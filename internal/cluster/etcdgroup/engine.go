@@ -120,7 +120,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	}
 	e.public = &Server{e: e, host: m.host}
 	e.node = lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits)
-	e.interceptLog(e.node, m.host.Sideloads, how.gaps, m.interrupt)
+	e.interceptLog(e.node, m.host.Sideloads, m.holds, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
 	e.interceptMessages(m, how)
 	e.interceptWrites()

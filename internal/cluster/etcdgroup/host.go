@@ -53,6 +53,8 @@ type Host struct {
 	shut   context.CancelFunc
 	// withheldBytes of the disk do not count as free. Only tests set it.
 	withheldBytes atomic.Uint64
+	// holds maps each Group whose folder has been read to its *holds. They outlast its member.
+	holds sync.Map
 
 	mu      sync.Mutex
 	members map[Group]*Member

@@ -142,10 +142,15 @@ func truncateLog(dir string, from uint64) error {
 	return errors.Join(err, finishCut(dir))
 }
 
+func isMidCut(dir string) bool {
+	log := datadir.ToWALDir(dir)
+	return !wal.Exist(log) && wal.Exist(log+".cut")
+}
+
 // finishCut completes a cut that has set the old log aside, and undoes any other.
 func finishCut(dir string) error {
 	log := datadir.ToWALDir(dir)
-	if !wal.Exist(log) && wal.Exist(log+".cut") {
+	if isMidCut(dir) {
 		if err := errors.Join(os.Rename(log+".cut", log), syncFolders(log)); err != nil {
 			return err
 		}

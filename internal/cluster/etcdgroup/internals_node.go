@@ -38,7 +38,12 @@ type lockedNode struct {
 	led chan struct{}
 }
 
-var electionTicksOf = field[raft.RawNode, int]("raft", "electionElapsed")
+var (
+	electionTicksOf = field[raft.RawNode, int]("raft", "electionElapsed")
+	// Raft's log ends in the entries that have yet to be stored, which begin at an offset.
+	unstoredOf, offsetOf = field[raft.RawNode, []*raftpb.Entry]("raft", "raftLog", "unstable", "entries"),
+		field[raft.RawNode, uint64]("raft", "raftLog", "unstable", "offset")
+)
 
 // lockNode stops the library's node, and takes over from it.
 func lockNode(node raft.Node, reconfigured func(), patience func() int, known *commits) *lockedNode {
@@ -81,6 +86,13 @@ func (n *lockedNode) unlock() {
 }
 
 func (n *lockedNode) hasLeader() bool { return n.raw.BasicStatus().Lead != raft.None }
+
+// lastIndex includes the entries that have yet to be stored.
+func (n *lockedNode) lastIndex() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return *offsetOf(n.raw) + uint64(len(*unstoredOf(n.raw))) - 1
+}
 
 // propose waits until there is a leader, and returns what Raft says to a proposal.
 func (n *lockedNode) propose(ctx context.Context, m *raftpb.Message) (dropped, err error) {

@@ -24,24 +24,31 @@ const nameField, dataField protowire.Number = 20000, 20001
 var storageOf = raftField[storage.Storage]("storage")
 
 // interceptLog must be called before interceptElections.
-func (e *engine) interceptLog(node raft.Node, store Sideloads, gaps []gap, interrupt func(error)) {
+func (e *engine) interceptLog(node raft.Node, store Sideloads, held *holds, gaps []gap, interrupt func(error)) {
 	applied, _ := schema.ReadConsistentIndex(e.Backend().ReadTx())
-	e.keeper = &keeper{store: store, applied: applied, gaps: slices.Clone(gaps), halt: func(why error) {
+	e.keeper = &keeper{store: store, holds: held, applied: applied, gaps: slices.Clone(gaps), halt: func(why error) {
 		node.Stop() // Or a leader would count its own log.
 		interrupt(why)
 	}}
 	*raftNodeOf(e.EtcdServer) = namingNode{node}
-	*storageOf(e.EtcdServer) = keptLog{*storageOf(e.EtcdServer), e.keeper}
+	*storageOf(e.EtcdServer) = &keptLog{Storage: *storageOf(e.EtcdServer), keeper: e.keeper, applied: e.AppliedIndex}
 }
 
 type keptLog struct {
 	storage.Storage
-	keeper *keeper
+	keeper  *keeper
+	applied func() uint64
+	// commit is the last commit index that was written. etcd syncs that only with entries.
+	commit uint64
 }
 
 // Save implements storage.Storage.
-func (l keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+func (l *keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
 	err := l.Storage.Save(state, entries)
+	l.commit = max(l.commit, state.GetCommit())
+	if synced := err == nil && len(entries) > 0; synced && !l.keeper.failed.Load() {
+		l.keeper.holds.release(min(l.commit, l.applied())) // A member that is leaving is told of no more than is applied.
+	}
 	if err != nil && !errors.Is(err, syscall.EIO) { // etcd would end the process, perhaps for a disk that was full long ago.
 		l.keeper.silence(fmt.Errorf("it cannot write its log: %w", err))
 		err = nil
@@ -161,6 +168,7 @@ func (k *keeper) extract(m *raftpb.Message) {
 		entry.Data = bytes.Clone(rest) // The log stays in memory.
 		for i, name := range namesIn(entry) {
 			if !isEmpty(blobs[i]) {
+				k.holds.add(name, entry.GetIndex())
 				sideloads = append(sideloads, Sideload{name, blobs[i]})
 			}
 		}

@@ -46,6 +46,8 @@ type Member struct {
 	rivalsLeader atomic.Bool
 	// trustedSince is when the rejoin found that it may start on trust. Only the rejoin uses it.
 	trustedSince time.Time
+	// holds is replaced only by the rejoin, and is handed to each run.
+	holds *holds
 	// yielded means that the last run ended on word of another history. Only the rejoin reads it.
 	yielded bool
 	// steppedOut means that it ended for want of room.

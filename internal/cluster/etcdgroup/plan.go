@@ -18,8 +18,10 @@ func Name(g Group) string {
 	if g == Catalog {
 		return "catalog"
 	}
-	return fmt.Sprintf("shard-%d", g)
+	return fmt.Sprintf("%s%d", shardPrefix, g)
 }
+
+const shardPrefix = "shard-"
 
 // Peer is a node that holds, or should hold, a member. The address is its identity in the group.
 type Peer struct {

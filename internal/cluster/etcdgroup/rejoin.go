@@ -78,6 +78,7 @@ func (m *Member) readDisk() (Report, error) {
 	if isHindrance(damage) && !m.distrusted.Load() {
 		return Report{}, damage
 	}
+	m.resetHolds(progress)
 	if err := m.findGaps(&progress); err != nil {
 		return Report{}, err
 	}

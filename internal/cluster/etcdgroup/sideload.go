@@ -19,15 +19,13 @@ import (
 // calls this sideloading. It replicates a blob in the same round as the write that names it, and writes it to each disk once.
 //
 // An entry that commits has its sideloads on a quorum, because a member that has the entry has those too, or knows
-// that the entry is committed. Three rules keep that so, and test/model/sideload.pml fails without any one of them.
+// that the entry is committed. Four rules keep that so, and test/model/sideload.pml fails without any one of them.
 //
 //   - A member syncs its log and the sideloads side by side, and acknowledges the entry only after both.
 //   - A leader sends an entry without its sideloads only once it is committed.
 //   - A member that starts cuts its log before the first uncommitted entry whose sideloads it never kept. It cannot have
 //     acknowledged that entry. If it may have kept and lost them, see gaps.go.
-//
-// So a sideload may be deleted only after a write that was proposed once its entry had been applied. But a proposal may be overtaken
-// by the deletion. Its write can then no longer apply (I5), so its entry travels without that sideload.
+//   - A node deletes no sideload of an entry that its disk does not know to be committed (holds.go).
 
 // A Sideload is a blob, and a name that no other has.
 type Sideload struct {
@@ -55,6 +53,7 @@ const maxCatchUpBytes = 32 << 20
 // keeper stores the sideloads of one engine's entries.
 type keeper struct {
 	store Sideloads
+	holds *holds
 	// applied is how far the database was at the start. That may be beyond what the log knows to be committed.
 	applied uint64
 	// halt takes the member out of Raft. No message leaves once failed is set.
@@ -154,10 +153,15 @@ func (s *Server) TxnWith(ctx context.Context, txn *pb.TxnRequest, sideloads []Si
 	}
 	k := s.e.keeper
 	for i, blob := range sideloads {
+		k.holds.beginProposal(blob.Name)
 		k.proposed.Store(blob.Name, &sideloads[i].Data)
 	}
 	kept := k.keep(sideloads)
 	reply, err := s.Txn(withSideloads(ctx, sideloads), txn)
+	last := s.e.node.lastIndex()
+	for _, blob := range sideloads {
+		k.holds.endProposal(blob.Name, last)
+	}
 	forget := func() {
 		<-kept
 		for i, blob := range sideloads {

@@ -51,6 +51,20 @@ func (s *Sideloads) Lose() (restore func()) {
 	}
 }
 
+// Sweep has a node delete a sideload, as a pack store would, and reports false if that is held.
+func (g *Group) Sweep(i int, name string) bool {
+	g.t.Helper()
+	isHeld, err := g.Nodes[i].Host.Held()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	if isHeld(name) {
+		return false
+	}
+	g.Nodes[i].Sideloads.Delete(name)
+	return true
+}
+
 // Copies counts the nodes that have a sideload.
 func (g *Group) Copies(name, data string) (count int) {
 	for _, n := range g.Nodes {

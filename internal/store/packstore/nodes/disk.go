@@ -32,6 +32,9 @@ const (
 // Disk is one node's copies of packs. It looks after itself: it scrubs them, gives the space of
 // deleted ones back, and removes abandoned uploads.
 type Disk struct {
+	// Held is etcdgroup.Host.Held. It must be set before the Disk is served, if that keeps sideloads.
+	Held func() (isHeld func(name string) bool, _ error)
+
 	dir      string
 	lock     *pebble.Lock
 	db       *pebble.DB

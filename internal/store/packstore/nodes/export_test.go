@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/admit"
 )
 
@@ -118,3 +119,5 @@ func HoldSecondChunk(calls *rpc.Server, node *Client) {
 }
 
 func (d *Disk) ReclaimIfDue(ctx context.Context) error { return d.reclaimIfDue(ctx, false) }
+
+func (d *Disk) Delete(names ...packstore.Name) error { return d.delete(names) }

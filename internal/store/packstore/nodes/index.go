@@ -131,7 +131,7 @@ func (d *Disk) account(packs, bytes int64) {
 }
 
 // delete removes copies. A large pack's file goes first, so a crash leaves a damaged copy to be
-// deleted again, and never a file that nothing lists.
+// deleted again, and never a file that nothing lists. A sideload that is held stays, and goes later as an orphan.
 func (d *Disk) delete(names []packstore.Name) error {
 	if err := d.unlist(names); err != nil {
 		return err
@@ -140,11 +140,15 @@ func (d *Disk) delete(names []packstore.Name) error {
 }
 
 func (d *Disk) unlist(names []packstore.Name) error {
+	isHeld, err := d.heldSideloads()
+	if err != nil {
+		return err
+	}
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	for _, name := range names {
 		c, err := d.stat(name)
-		if errors.Is(err, packstore.ErrGone) {
+		if errors.Is(err, packstore.ErrGone) || isHeld(name) {
 			continue
 		}
 		if err == nil {

@@ -125,7 +125,7 @@ func (d *Disk) Keep(sideloads []etcdgroup.Sideload) error {
 		r := segments.Record{Name: sideloadedName(blob.Name), Size: packstore.ContentSize(int64(len(blob.Data))), Checksummed: blob.Data}
 		d.lockToPut(r.Name)
 		defer d.putting.Unlock(r.Name)
-		if held, ok := d.find(r.Name); !ok {
+		if held, ok := d.findToKeep(r.Name); !ok {
 			r.New = true
 			absent = append(absent, r)
 			_ = d.roomForSmall(r.Size) // It has the disk measured in time.
@@ -139,6 +139,27 @@ func (d *Disk) Keep(sideloads []etcdgroup.Sideload) error {
 		return nil
 	}
 	return d.appendRecords(absent)
+}
+
+// findToKeep is find, but waits out a deletion that began before the sideload was held.
+func (d *Disk) findToKeep(name packstore.Name) (Copy, bool) {
+	if _, ok := d.find(name); !ok {
+		return Copy{}, false
+	}
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	return d.find(name)
+}
+
+func (d *Disk) heldSideloads() (func(packstore.Name) bool, error) {
+	if d.Held == nil {
+		return func(packstore.Name) bool { return false }, nil
+	}
+	isHeld, err := d.Held()
+	return func(name packstore.Name) bool {
+		key := name.Key()
+		return isHeld(string(key[:]))
+	}, err
 }
 
 // Load implements etcdgroup.Sideloads.

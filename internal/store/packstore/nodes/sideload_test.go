@@ -97,3 +97,20 @@ func TestADiskKeepsASideloadedPackOnceAndForGood(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestADiskPutsOffDeletingASideloadThatIsHeld(t *testing.T) {
+	c := startShard(t, "a", 1)
+	disk := c.Nodes[0].Disk
+	at, data := sideload(t.Context(), c, 1)
+	key := at.Name.Key()
+	if err := disk.Keep([]etcdgroup.Sideload{{Name: string(key[:]), Data: data}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, held := range []string{string(key[:]), "another"} {
+		disk.Held = func() (func(string) bool, error) { return func(name string) bool { return name == held }, nil }
+		err := disk.Delete(at.Name)
+		if kept, _ := disk.Load(string(key[:])); err != nil || (kept == nil) != (held == "another") {
+			t.Errorf("while %q was held, the deletion left %d bytes: %v", held, len(kept), err)
+		}
+	}
+}

@@ -80,9 +80,6 @@ func (r *replica) editTable(ctx context.Context, edit func(snapshot, *tableEdit)
 	}
 }
 
-// nothingKey is never written. To remove it changes nothing, and has a quorum log that all earlier writes are committed.
-var nothingKey = []byte("c/nothing")
-
 // serveRaise lifts the watermarks of the owned slots. Those of a frozen one are final, and the caller
 // lifts them at its next owner.
 func (r *replica) serveRaise(ctx context.Context, in []byte, out *proto.Response) error {
@@ -100,11 +97,6 @@ func (r *replica) serveRaise(ctx context.Context, in []byte, out *proto.Response
 	})
 	if err != nil {
 		return err
-	}
-	if req.Watermark.Packs != 0 { // Packs may now be deleted that were sideloaded with swaps just before.
-		if _, err := r.write(nil, remove(nothingKey)); err != nil {
-			return fmt.Errorf("%w: %w", proto.ErrNotNow, err)
-		}
 	}
 	out.SetBody((&proto.Page{Rev: raised.Rev, Slots: raised.Table.With(proto.Owned)}).Fields)
 	return nil
