@@ -76,7 +76,7 @@ func (w *Writer) position() line.Position { return w.after + line.Position(w.pos
 
 // StartEntry begins the next entry. The Writer works out its Position, Number, Offset and End.
 func (w *Writer) StartEntry(e Entry) {
-	if e.ID.Format() != w.ids && w.failure == nil {
+	if e.ID.Format() != w.ids && !e.ID.IsZero() && w.failure == nil {
 		w.failure = fmt.Errorf("%s cannot be stored in a pack of %v", e.ID, w.ids)
 	}
 	index := &w.structureIndex
