@@ -3,7 +3,7 @@
 - **Found by** reasoning about [the start-up gate](../start-up-gate.md).
 - **How it showed.** A follower acknowledges a write that the third member lacks. Its machine is taken back to a snapshot, and the leader fails. The two that are left elect one of themselves, and the write is lost.
 - **Cause.** The gate is passed when a process starts, and this one never stops. To it, the snapshot is a pause.
-- **Fix.** Each two processes keep a Lamport clock, which every call, reply and Raft stream carries. One that hears a count which it cannot have caused falls silent, and starts again.
+- **Fix.** A process counts the frames that it hears from each other one. Every frame carries that count, and the highest that its sender has seen of the other's. One that is told of a higher count than its own falls silent, and starts again.
 - **Cost.** A few bytes in each frame. Nodes that share a group call each other if they have been silent for a second. A Raft message that goes by no stream takes a second round trip.
 - **Tests.** `TestAMemberWhoseMemoryIsTakenBackLosesNoWrite`, `TestAProcessWhoseMemoryIsTakenBackNeitherAnswersNorBelievesAWitness`, and `test/model/memory_test.go`. None takes a real snapshot: they take back the counts.
 
@@ -16,10 +16,12 @@ We first called this impossible, since the third member "has heard nothing from 
 | A counter that rises by itself | In the model it catches up with what the witness saw before the two meet. |
 | The witness accuses a peer whose count is low | In the model a late message is accused too. |
 | A count in each vote | Not built. A leader that is taken back needs no vote to answer reads. |
-| **A count for each pair, which each side checks against itself** | Chosen. The model has 4,269 states, with no false alarm and no miss. |
+| A Lamport clock for each pair | Built first. It does not rise for a count that it has heard already, so a peer could have an answer since the snapshot and show nothing. The model has that case. |
+| **A count of the frames heard, which the peer sends back** | Chosen. One answer makes a witness. The model has 147,581 states, with no false alarm and no miss. |
+| A fresh random number in each frame sent | Not built. A machine that is resumed may draw the same numbers again, and a pair's several links would each need a list of them. |
 | Ask the hypervisor, by a VM generation ID | Not built, and we had no hypervisor to try it on. This alone would end the limit below. |
 
-On three real processes under pushes, we took back the counts of each in turn. Each restarted, and the cluster was healthy within 3 s. Pauses of 4 s restarted none.
+With the Lamport clock, on three real processes under pushes, we took back the counts of each in turn. Each restarted, and the cluster was healthy within 3 s. Pauses of 4 s restarted none.
 
 ## What no node can tell
 
@@ -33,4 +35,11 @@ To be safe in the second, every member would have to acknowledge each write, or 
 
 The same holds if another node W is a witness, and none of its messages has come yet: B and C cannot tell that from a W that is dead, and must not wait for one.
 
-One gap is not of that kind. A peer is a witness only after two round trips with B, which take about four seconds in an idle group. A C that was cut off sooner has heard from B since the snapshot, and yet shows nothing.
+Nor does it help that C has heard from B since the snapshot, unless that was an *answer*: a frame that B sent after it had heard from C since. Anything else, B may send again.
+
+| In this past B and C lose nothing | In this past they lose a write |
+|---|---|
+| B sends C a frame, and is suspended. A dies, and B runs on. | A snapshot of B is taken. B sends C that frame, and acknowledges a write. A dies, and B runs on from the snapshot. It sends the same bytes again, which C's TCP drops as a repeat. |
+
+So one answer is the least that can make a witness, and it is now enough. Two followers that are idle exchange one every two seconds or so.
+The model takes the links of the two to end when B is taken back, as TLS does to any that was used since.

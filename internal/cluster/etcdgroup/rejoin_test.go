@@ -341,10 +341,8 @@ func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
 		leader := s.Leader()
 		forgetful, witness := (leader+1)%3, (leader+2)%3
 		takeBack := s.Nodes[forgetful].Creds.SnapshotForTest()
-		for range 3 {
-			before := s.Nodes[witness].Creds.CountAt(s.Nodes[forgetful].Addr)
-			grouptest.Await(t, "the followers to talk", func() bool { return s.Nodes[witness].Creds.CountAt(s.Nodes[forgetful].Addr) != before })
-		}
+		heard := s.Nodes[forgetful].Creds.CountAt(s.Nodes[witness].Addr).Heard
+		grouptest.Await(t, "the followers to talk", func() bool { return s.Nodes[witness].Creds.CountAt(s.Nodes[forgetful].Addr).Seen > heard+1 })
 		server, b, c := s.etcd(leader), s.etcd(forgetful), s.etcd(witness)
 		from := uint64(b.MemberID())
 		for _, n := range s.Nodes {

@@ -5,46 +5,49 @@ import "errors"
 // This file lets a process find out that its memory was taken back, as when a virtual machine is resumed from a snapshot. It has
 // then forgotten votes and writes, and yet passed no rejoin (I8). To the process itself that is only a pause, so it needs a witness.
 //
-// Each two processes keep a Lamport clock between them, which rises only when one hears from the other. Neither can then get more
-// than one ahead, however long a pause lasts, and in whatever order messages come. A process that hears a count beyond that has
-// forgotten. It checks before it acts on each message, and then does nothing more until it has started again.
+// A process counts the frames that it hears from another, and each frame that it sends has that count. The other sends back the
+// highest that it has seen. No pause, and no order of messages, can make that higher than the count itself. So a process that is
+// told of a higher one has forgotten. It checks before it acts on each frame, and then does nothing more until it has started again.
 //
-//	B at 4 ---- snapshot ---- hears 5, sends 6 ------------------------ back at 4, hears 7: it has forgotten
-//	C at 5                                     hears 6, is at 7
+//	B has heard 4 ---- snapshot ---- hears a call, answers 5 ---------------- back at 4, is told of 5: it has forgotten
+//	C                         calls                          has seen 5
 
 // ErrForgot means that a peer has heard more from this process than the process remembers.
 var ErrForgot = errors.New("this node's memory is older than what a peer has seen of it, as after a snapshot is resumed")
 
-// Count is one process's side of the clock that it keeps with another.
-type Count uint64
+// Count is what one process knows of its exchanges with another. Each frame carries its sender's.
+type Count struct {
+	// Heard counts the other's frames, and Seen is the highest Heard that those have carried.
+	Heard, Seen uint64
+}
 
-// Hear returns the count after a message that carries the other's, and whether that shows this side to have forgotten.
+// Hear returns the count after a frame that carries the other's, and whether that shows this side to have forgotten.
 func (c Count) Hear(theirs Count) (next Count, forgot bool) {
-	if theirs > c+1 {
+	if theirs.Seen > c.Heard {
 		return c, true
 	}
-	return max(c, theirs+1), false
+	return Count{c.Heard + 1, max(c.Seen, theirs.Heard)}, false
 }
 
-// count returns what a message to the process carries.
+// count returns what a frame to the process carries.
 func (p *process) count() Count {
 	if p == nil {
-		return 0
+		return Count{}
 	}
-	return Count(p.exchanged.Load())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.exchanged
 }
 
-// hear comes before anything is done about a message. A process that claims no address keeps no count.
+// hear comes before anything is done about a frame. A process that claims no address keeps no count.
 func (c *Credentials) hear(from *process, theirs Count) error {
-	for from.serial != 0 {
-		own := from.count()
-		next, forgot := own.Hear(theirs)
-		if forgot {
+	var forgot bool
+	if from.serial != 0 {
+		from.mu.Lock()
+		if from.exchanged, forgot = from.exchanged.Hear(theirs); forgot {
 			c.forget()
 		}
-		if next == own || from.exchanged.CompareAndSwap(uint64(own), uint64(next)) {
-			break
-		}
+		from.mu.Unlock()
 	}
 	if c.HasForgotten() {
 		return ErrForgot
@@ -64,7 +67,7 @@ func (c *Credentials) CountAt(addr string) Count {
 	defer c.roster.mu.Unlock()
 	met := c.roster.met[addr]
 	if len(met) == 0 {
-		return 0
+		return Count{}
 	}
 	return met[len(met)-1].count()
 }
@@ -80,5 +83,11 @@ func (c *Credentials) SnapshotForTest() (takeBack func()) {
 	}
 	saved := map[*process]Count{}
 	each(func(p *process) { saved[p] = p.count() })
-	return func() { each(func(p *process) { p.exchanged.Store(uint64(saved[p])) }) }
+	return func() {
+		each(func(p *process) {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.exchanged = saved[p]
+		})
+	}
 }

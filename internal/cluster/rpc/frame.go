@@ -53,7 +53,8 @@ func (f *frame) fields(c *message.Codec) {
 	message.Int(c, 6, &f.worked)
 	message.Int(c, 7, &f.lag)
 	message.Int(c, 8, &f.sent)
-	message.Int(c, 9, &f.count)
+	message.Int(c, 9, &f.count.Heard)
+	message.Int(c, 10, &f.count.Seen)
 }
 
 func (f frame) appendTo(buf []byte) []byte {

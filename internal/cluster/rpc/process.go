@@ -25,8 +25,9 @@ var ErrSuperseded = NewError("rpc.superseded", "another process has taken this n
 type process struct {
 	serial     uint64
 	superseded atomic.Bool
-	// exchanged is this side's Count.
-	exchanged atomic.Uint64
+
+	mu        sync.Mutex
+	exchanged Count
 }
 
 // roster is the processes that have been met at each address, the latest last.
