@@ -21,7 +21,7 @@ The leader judged a disk by its member ids and recovery epoch, and a resume chan
 | **Store the first entry of each term in the database** | Chosen. It follows from the log, so no one has to agree on it, and it travels with a copy. One row, of 1 KiB as a rule. |
 
 It keeps 64 terms. Between jumps Raft is safe, so older terms can be merged. At first the oldest went after some 30 jumps, and a disk that had missed them all was set aside without a verdict.
-Now every jump since the last recovery stays, at 32 bytes each. 0.4 kept no terms, so a fork that it made still gets no verdict.
+Now every jump since the last recovery stays, at 32 bytes each. 0.4 kept no terms: see [its forks](#forks-that-04-made).
 
 **The jump.** A term and an index must name one entry, and the absent member may have been in any later term. Only 32 bits count elections, which is too few for a clock or a random number.
 So a jump passes 262,144 terms, into a lane of 4,096 that belongs to the set of voters who start. That allows about 4,000 resumes between recoveries. After the last, `resume` refuses, and a start on trust no longer jumps.
@@ -61,14 +61,29 @@ They gave out the same ids too. A model testing from outside kept one side's cat
 **Witnesses.** Each node stores, once a second, the last committed entry that it heard of in each shard. After a power cut any of them can then have `resume` refused.
 They used to name a revision, which a stopped member can only bound, so entries that changed nothing hid as many lost ones. An entry is compared exactly, and needs no call.
 
+## Forks that 0.4 made
+
+0.4 resumed without a jump, and kept no terms. We listed this as a disk that is set aside with no alarm, and it was worse. A disk whose last entry came before the leader's first known term passed for one that the group holds.
+It was deleted if it had been replaced, and overwritten by the leader's copy if not.
+
+| Option | Result |
+|---|---|
+| Treat such a disk as a rival | Not built. Every member that was far behind at the upgrade would stop its group. And 0.4 held back no packs, so the other side could not be served. |
+| Refuse the leader's copy, and ask for admission | Not built. In a group that was resumed with two members, the other cannot admit it. |
+| **Mark the disk until its data has matched another member's** | Chosen. Until then it is set aside where it would have been deleted or overwritten, and `status` names the folder until an operator deletes that. |
+
+A member that catches up by the log is compared before it serves, so an ordinary upgrade warns of nothing.
+One that was far behind, or has been replaced, is reported though nothing may be lost. That is the last row below: the group keeps minutes of history, and no record of a resume under 0.4.
+
 ## What no node can tell
 
-Each row has two pasts that leave the same bytes on every disk within reach. Both need two faulty members of three.
+Each row has two pasts that leave the same bytes on every disk within reach. A loss needs two faulty members of three.
 
 | Within reach | In this past nothing is lost | In this past a push is |
 |---|---|---|
 | A and B as of *t*, and no node that has seen more | The power failed at *t*, and C is gone. | B stopped at *t*. A and C took a push. A was put back to *t*, and C is gone. |
 | The same, and C with one more entry, which it does not know to be committed | C stored the entry, and the power failed before A had. No one was answered. | A stored it too, and answered. The power failed before C had stored the commit index, and A was put back. |
+| Under 0.4, A and B have gone on past their logs, and C has a branch that they lack | A and B took that push too, and later deleted the branch. | They were resumed without the push. |
 
 To refuse the first would leave no way on from a power cut that takes a machine. To stop for the second would need an operator after nearly every such cut under load.
 The second lasts about a second, and only if C knows of no earlier lost entry.

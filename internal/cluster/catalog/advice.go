@@ -137,4 +137,9 @@ func adviseOnFormerRival(node cluster.Node, disputed []string, groups []GroupSta
 		"history up, stop %[1]s, move %[3]s out of its folder, and start it again.", node.Name, list(names, "and"), list(folders, "and"))}
 }
 
+func adviseOnUnconfirmed(node cluster.Node, folder string) string {
+	return fmt.Sprintf("%s has set aside groups/%s, from before the upgrade. If a resume ran without it under 0.4 while another node's "+
+		"disk was old, the changes that only it had are lost, and must be made again. Delete that folder to end this warning.", node.Name, folder)
+}
+
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

@@ -25,6 +25,8 @@ type pong struct {
 	Crowded []string `json:",omitempty"`
 	// Disputed names the groups whose leaders have another history than its members.
 	Disputed []string `json:",omitempty"`
+	// Unconfirmed is etcdgroup.Host.Unconfirmed.
+	Unconfirmed []string `json:",omitempty"`
 	// Following is the revision of its catalog, or zero if it is not hearing from the catalog group.
 	Following int64
 	// Stored is the revision of the catalog on its disk, and TrustsDisks is that setting as it has it.
@@ -55,7 +57,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
-		Full: cfg.Host.IsFull(),
+		Full: cfg.Host.IsFull(), Unconfirmed: cfg.Host.Unconfirmed(),
 	}
 	if cfg.FolderFormat != nil {
 		reply.Formats = formats{Folder: cfg.FolderFormat(), Newest: cluster.NewestFormat}

@@ -175,6 +175,9 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 				status.notePrivately(Healthy, "%s", sentence)
 			}
 			status.Advice = append(status.Advice, adviseOnFormerRival(nodes[i], pong.Disputed, status.Groups)...)
+			for _, folder := range pong.Unconfirmed {
+				status.Advice = append(status.Advice, adviseOnUnconfirmed(nodes[i], folder))
+			}
 		}
 		uncalled := pong == nil || status.routes.indirect[nodes[i].Addr]
 		if err := a.cfg.Client.Misconfiguration(nodes[i].Addr); uncalled && err != nil {

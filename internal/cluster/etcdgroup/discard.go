@@ -15,7 +15,7 @@ import (
 const asideDir = "aside"
 
 // clear empties the member's folder. Its data is deleted only if the leader has said that the group has
-// all of it. Otherwise it is set aside: it is damaged, or from before a recovery, or of another history.
+// all of it. Otherwise it is set aside: it is damaged, or from before a recovery, or of another history, or unconfirmed.
 func (m *Member) clear(own Report, redundant bool) (err error) {
 	defer func() {
 		if err == nil {
@@ -23,16 +23,23 @@ func (m *Member) clear(own Report, redundant bool) (err error) {
 		}
 	}()
 	hasNothing := own.empty() && !own.Damaged
-	if redundant || hasNothing {
+	if !isUnconfirmed(m.dir) && (redundant || hasNothing) {
 		return discard(m.dir)
 	}
 	// Damaged files name no member ID, so only the latest of those are kept.
-	to := filepath.Join(m.host.dir, asideDir, fmt.Sprintf("%s-%x-%d", Name(m.group), own.MemberID, own.Last.Index))
+	to := asidePath(m.dir, own.MemberID, own.Last.Index)
+	if isUnconfirmed(to) {
+		to += "-later"
+	}
 	if !m.host.Stores(m.group) {
 		return nil
 	}
 	m.log.Warn("setting this member's data aside; it can go once `coppice fsck` passes and nothing is missed", "to", to)
 	return errors.Join(os.MkdirAll(filepath.Dir(to), 0o700), os.RemoveAll(to), os.Rename(m.dir, to))
+}
+
+func asidePath(dir string, member, last uint64) string {
+	return filepath.Join(filepath.Dir(dir), asideDir, fmt.Sprintf("%s-%x-%d", filepath.Base(dir), member, last))
 }
 
 // discard removes a member's data in one step, as a crash sees it.

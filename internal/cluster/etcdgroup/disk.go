@@ -33,6 +33,8 @@ type Progress struct {
 	Membership
 	Gaps     []gap `json:",omitempty"`
 	doubtful []doubtfulEntry
+	// termless means that a stopped member's database has applied entries, and has stored no Terms.
+	termless bool
 }
 
 // Membership is a group's members as of entry Applied, in the history of one recovery epoch.
@@ -74,6 +76,7 @@ func inspect(dir string) (p Progress, err error) {
 	if err := withoutFaults(func() error { return p.readDatabase(dir) }); err != nil {
 		return Progress{}, err
 	}
+	p.termless = p.Applied > 0 && len(p.Terms) == 0
 	for _, first := range logged {
 		p.Terms = p.Terms.With(first)
 	}

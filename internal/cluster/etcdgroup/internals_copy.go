@@ -96,6 +96,9 @@ func (e *engine) offerCopy(path string, index uint64, tellRaft func() error) err
 	if e.public.CommitIndex() >= index {
 		return tellRaft()
 	}
+	if err := e.spareUnconfirmed(); err != nil {
+		return err
+	}
 	offered := filepath.Join(e.Cfg.SnapDir(), copyName(index))
 	if err := errors.Join(os.Rename(path, offered), syncFolders(e.Cfg.SnapDir())); err != nil {
 		return err

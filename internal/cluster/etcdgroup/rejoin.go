@@ -79,6 +79,11 @@ func (m *Member) readDisk() (Report, error) {
 		return Report{}, damage
 	}
 	m.resetHolds(progress)
+	if progress.termless {
+		if err := markUnconfirmed(m.dir); err != nil {
+			return Report{}, err
+		}
+	}
 	if err := m.findGaps(&progress); err != nil {
 		return Report{}, err
 	}

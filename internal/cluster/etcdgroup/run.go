@@ -156,7 +156,8 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 			pause = min(pause+catchUpPause, maxRejoinPause)
 		default:
 			e.syncDatabase()
-			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
+			_ = os.Remove(unprovenMark(m.dir))    // A mark that stays costs only a copy.
+			_ = os.Remove(unconfirmedMark(m.dir)) // And this one only a warning.
 			removeNote(m.dir)
 			e.public.recoveryEpoch = e.membership().RecoveryEpoch
 			m.hasServed.Store(true)
