@@ -31,7 +31,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	root.AddCommand(
 		devCommand(), nodeCommand(), cacheCommand(), statusCommand(), settingsCommand(), resumeCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), ruleCommand(), tokenCommand(), keyCommand(), trustCommand(), quotaCommand(),
-		mirrorCommand(), webhookCommand(), lfsCommand(),
+		namesCommand(), mirrorCommand(), webhookCommand(), lfsCommand(),
 		mendCommand(), bucketCommand(), refCommand(), checkCommand(), queueCommand(), explainCommand(), watchCommand(),
 		backupCommand(), restoreCommand(), backupsCommand(), upgradeCommand(), benchCommand(), versionCommand(),
 	)

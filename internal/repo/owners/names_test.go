@@ -249,3 +249,24 @@ func TestOnlyTheIdleNamesOfDeletedRefsAreDropped(t *testing.T) {
 	}
 	w.wantNamed(heads+"recent", heads+"live")
 }
+
+func TestACredentialsNamesAreWeighedAndDroppedWhereverTheyLie(t *testing.T) {
+	w := newWorld(t, 3)
+	w.name(annsLaptop, "kept")
+	w.inEachOutage(func(down cluster.ShardID) { // Some then lie at spares.
+		for _, user := range []string{"ann", "invented"} {
+			w.name(Namer{testRepo, user, "greedy"}, numbered(fmt.Sprint("b", down), 300)...)
+		}
+	})
+	names := Names{w.db}
+	before, err := names.Weigh(t.Context())
+	w.must(err)
+	dropped, err := names.ForgetCredential(t.Context(), "greedy")
+	w.must(err)
+	after, err := names.Weigh(t.Context())
+	w.must(err)
+	if before["greedy"] < 100*before["laptop"] || dropped == 0 || len(after) != 1 || after["laptop"] != before["laptop"] {
+		t.Errorf("the weights were %v, and after %d bytes were dropped they are %v", before, dropped, after)
+	}
+	w.wantNamed("kept")
+}

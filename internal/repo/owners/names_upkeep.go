@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -122,6 +124,57 @@ func (n Names) ForgetIdle(ctx context.Context, shard cluster.ShardID, before tim
 		return firstFailure(n.DB.Store().Merge(ctx, removals...))
 	})
 	return err
+}
+
+// scanCredentials visits the names of every credential, at homes and spares, in several shards at once.
+func (n Names) scanCredentials(ctx context.Context, visit func([]storedNames) error) error {
+	state := n.DB.State()
+	for _, kind := range []refstore.Kind{refstore.KindSpareNames, refstore.KindNames} { // in the order in which names move
+		err := scanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
+			return scanNames(ctx, n.DB, shard, kind, func(some []storedNames) error {
+				return visit(slices.DeleteFunc(some, func(s storedNames) bool { return s.Credential == "" }))
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s storedNames) bytes() int64 {
+	return int64(len(s.set.Family.Name) + len(s.set.Name) + len(s.value))
+}
+
+// Weigh returns about how many bytes each credential's names take, in all their copies.
+func (n Names) Weigh(ctx context.Context) (map[string]int64, error) {
+	var mu sync.Mutex
+	weights := map[string]int64{}
+	err := n.scanCredentials(ctx, func(some []storedNames) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, s := range some {
+			weights[strings.Clone(s.Credential)] += s.bytes() // It must not keep the page.
+		}
+		return nil
+	})
+	return weights, err
+}
+
+// ForgetCredential drops a credential's names, under every user name, and returns their weight.
+func (n Names) ForgetCredential(ctx context.Context, credential string) (int64, error) {
+	var weight atomic.Int64
+	err := n.scanCredentials(ctx, func(some []storedNames) error {
+		var removals []refstore.Merge
+		for _, s := range some {
+			if s.Credential == credential {
+				removals = append(removals, refstore.Merge{Set: s.set, How: refstore.Remove, Members: s.members()})
+				weight.Add(s.bytes())
+			}
+		}
+		return firstFailure(n.DB.Store().Merge(ctx, removals...))
+	})
+	return weight.Load(), err
 }
 
 // Saved is all of one caller's names, as a backup has them.

@@ -724,6 +724,25 @@ paths:
       responses:
         "200": { description: The quota, content: { application/json: { schema: { $ref: "#/components/schemas/Quota" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/names:
+    get:
+      operationId: listNamers
+      summary: List the 100 credentials whose names take the most room (admin). It reads every shard.
+      responses:
+        "200":
+          description: The credentials, heaviest first
+          content:
+            application/json:
+              schema: { type: object, required: [credentials], properties: { credentials: { type: array, items: { $ref: "#/components/schemas/Namer" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/names/{id}:
+    delete:
+      operationId: forgetNames
+      summary: Drop the names that a revoked credential has left (admin). If it has not been revoked, the answer is 409.
+      parameters: [{ name: id, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: What was dropped, content: { application/json: { schema: { $ref: "#/components/schemas/Namer" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/settings:
     get:
       operationId: listSettings
@@ -1360,6 +1379,13 @@ components:
               ref: { type: string }
               error: { type: string }
               dropped: { type: boolean }
+    Namer:
+      type: object
+      required: [id, bytes]
+      properties:
+        id: { type: string }
+        name: { type: string, description: Absent once the credential is gone }
+        bytes: { type: integer, format: int64 }
     Quota:
       type: object
       description: A limit that is left out, or zero, is off.

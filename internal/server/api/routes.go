@@ -104,6 +104,8 @@ func (s *server) routes() []route {
 		{"GET /api/v1/quotas", auth.Admin, document(s.listQuotas)},
 		{"PUT /api/v1/quotas/{credentials}", auth.Admin, document(s.setQuota)},
 		{"DELETE /api/v1/quotas/{credentials}", auth.Admin, document(s.removeQuota)},
+		{"GET /api/v1/names", auth.Admin, untimed(s.listNamers)},
+		{"DELETE /api/v1/names/{id}", auth.Admin, untimed(s.forgetNames)},
 
 		{"GET /api/v1/status", auth.Admin, document(s.status)},
 		{"GET /api/v1/settings", auth.Admin, document(s.listSettings)},
