@@ -20,7 +20,7 @@ func (k *check) checkFormerLines(ctx context.Context) error {
 	var packs panics.Group
 	packs.SetLimit(cap(k.reading))
 	var mu sync.Mutex
-	gaps := map[line.ID]gap{}
+	gaps := map[line.ID]firstLoss{}
 	err := k.eachPin(ctx, func(pin *refdb.Record) {
 		for _, pack := range k.restorable(pin) {
 			packs.Go(func() error {
@@ -28,7 +28,7 @@ func (k *check) checkFormerLines(ctx context.Context) error {
 				mu.Lock()
 				defer mu.Unlock()
 				if first, has := gaps[pin.Line.ID]; loss != nil && (!has || pack.After < first.after) {
-					gaps[pin.Line.ID] = gap{pack.After, loss}
+					gaps[pin.Line.ID] = firstLoss{pack.After, loss}
 				}
 				return nil
 			})
@@ -49,8 +49,8 @@ func (k *check) checkFormerLines(ctx context.Context) error {
 	})
 }
 
-// gap is the first lost pack of a former line.
-type gap struct {
+// firstLoss is the first lost pack of a former line.
+type firstLoss struct {
 	after line.Position
 	loss  error
 }

@@ -24,20 +24,20 @@ var (
 		"outcome unknown: this node's disk has stopped taking writes; it is safe to try again, on another node")
 )
 
-// diskVigil finds a request that a failed disk holds up. Any file may be what it waits for, or a lock that is held over
+// diskWatchdog finds a request that a failed disk holds up. Any file may be what it waits for, or a lock that is held over
 // one, so it is judged by its progress. A request that needs no disk goes on.
-type diskVigil struct {
+type diskWatchdog struct {
 	diskFailed func() bool
 	progress   int64
 	since      time.Time
 }
 
-func (v *diskVigil) isHeldUp(progress int64) bool {
-	failed := v.diskFailed != nil && v.diskFailed()
-	if !failed || progress-v.progress >= minProgressBytes {
-		v.progress, v.since = progress, time.Now()
+func (w *diskWatchdog) isHeldUp(progress int64) bool {
+	failed := w.diskFailed != nil && w.diskFailed()
+	if !failed || progress-w.progress >= minProgressBytes {
+		w.progress, w.since = progress, time.Now()
 	}
-	return time.Since(v.since) >= diskStallLimit
+	return time.Since(w.since) >= diskStallLimit
 }
 
 // giveUpOnDisk ends a request's work. No system call can be cancelled, so work that does not return loses its connection.

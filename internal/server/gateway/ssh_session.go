@@ -24,9 +24,9 @@ type session struct {
 	from, forwardedFor string
 	in                 *bufio.Reader
 	out                *pacedWriter
-	// vigil keeps a read from timing out while the client is alive.
-	vigil  vigil
-	hangUp func()
+	// keepAlive keeps a read from timing out while the client is alive.
+	keepAlive sshKeepAlive
+	hangUp    func()
 
 	service, repo string
 	version       int
@@ -50,7 +50,7 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 		from: conn.RemoteAddr().String(), forwardedFor: backlog.client,
 		in:  bufio.NewReader(in),
 		out: &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
-		vigil: vigil{allowance: &in.allowance, ping: func() error {
+		keepAlive: sshKeepAlive{allowance: &in.allowance, ping: func() error {
 			_, err := channel.SendRequest("keepalive@openssh.com", true, nil) // Even a refusal is an answer.
 			return err
 		}},
@@ -167,7 +167,7 @@ func (c *session) serve(ctx context.Context) bool {
 func (c *session) more() bool {
 	const flush = "0000"
 	if c.service == servicePush { // Git now runs its pre-push hook, which uploads the files of Git LFS, perhaps to another node.
-		stop := c.vigil.start()
+		stop := c.keepAlive.start()
 		defer stop()
 	}
 	next, err := c.in.Peek(len(flush))
@@ -179,7 +179,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	x := c.newExchange(ctx, op, c.from)
 	defer x.close()
 	x.noteProxy(c.forwardedFor)
-	x.hangUp, c.out.trace, c.vigil.allowance.trace = c.hangUp, &x.trace, &x.trace
+	x.hangUp, c.out.trace, c.keepAlive.allowance.trace = c.hangUp, &x.trace, &x.trace
 	x.Who, x.in, x.out.client = c.who, c.in, c.out
 	_, access := route{service: c.service}.op()
 	problem := c.serveExchange(ctx, x, func() error {

@@ -101,13 +101,13 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc, spent *budget.Budget, onlyReads bool) {
 	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
 	defer panics.Catch(nil)
-	vigil := diskVigil{diskFailed: c.permits.gateway.DiskFailed, since: time.Now()}
+	watchdog := diskWatchdog{diskFailed: c.permits.gateway.DiskFailed, since: time.Now()}
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
 		if err := c.abandoned(ctx); err != nil {
 			cancel(err)
 		} else if onlyReads && budget.Memory.Sheds(c.Who.ID) {
 			cancel(errOverloaded)
-		} else if vigil.isHeldUp(spent.Progress()) {
+		} else if watchdog.isHeldUp(spent.Progress()) {
 			c.giveUpOnDisk(ctx, cancel, onlyReads)
 		}
 	}

@@ -30,7 +30,7 @@ var errNotOnto = &push.Refusal{Reason: push.Stale, Message: protocol.ReasonStale
 type landing struct {
 	*batch
 	// met is what the change's commits and their parents are on the branch.
-	met sightings
+	met placements
 	// sent are the change's commits, parents first, and todo are those that have not landed.
 	sent, todo []commit
 	// bases are the latest ancestors of the change that have. There are several only if it has merges.

@@ -41,11 +41,11 @@ func (b *batch) find(ctx context.Context, id object.ID, covered line.Frontier) (
 	return &onBranch{id: root.ID, root: &root}, nil
 }
 
-// sightings holds what some pushed commits are on the branch: nil for those that it lacks.
-type sightings map[object.ID]*onBranch
+// placements holds what some pushed commits are on the branch: nil for those that it lacks.
+type placements map[object.ID]*onBranch
 
 // itself returns the root of a commit that is stored on the branch as it was pushed, or nil.
-func (s sightings) itself(id object.ID) *objectdb.Root {
+func (s placements) itself(id object.ID) *objectdb.Root {
 	if on := s[id]; on != nil && on.id == id {
 		return on.root
 	}
@@ -93,8 +93,8 @@ func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
 }
 
 // lookUp reads the commits of a change, and finds them and their parents on the branch.
-func (l *landing) lookUp(ctx context.Context, c *change) ([]commit, sightings, error) {
-	commits, met := make([]commit, len(c.commits)), sightings{}
+func (l *landing) lookUp(ctx context.Context, c *change) ([]commit, placements, error) {
+	commits, met := make([]commit, len(c.commits)), placements{}
 	for i, id := range c.commits {
 		var err error
 		if commits[i], err = l.commit(ctx, id); err != nil {
@@ -135,7 +135,7 @@ func (l *landing) addBase(ctx context.Context, id object.ID) (err error) {
 }
 
 // latest adds a landed commit to some others, and keeps only those that no other includes.
-func (s sightings) latest(ctx context.Context, others []object.ID, id object.ID) (_ []object.ID, failure error) {
+func (s placements) latest(ctx context.Context, others []object.ID, id object.ID) (_ []object.ID, failure error) {
 	includes := func(a, b object.ID) bool {
 		if a == b || s.itself(a) == nil || s[b].root == nil || failure != nil {
 			return a == b

@@ -38,10 +38,10 @@ type Client struct {
 	// own is set by Serve.
 	own server
 
-	layout  atomic.Pointer[layout]
-	loads   sync.Map // cluster.NodeID to *load
-	errands sync.Map // errandKey to *batch.Batcher[errand]
-	keepers cluster.Memo[map[cluster.ShardID][]cluster.Node]
+	layout   atomic.Pointer[layout]
+	loads    sync.Map // cluster.NodeID to *load
+	batchers sync.Map // batchKey to *batch.Batcher[batchedPack]
+	keepers  cluster.Memo[map[cluster.ShardID][]cluster.Node]
 	// moved has the nodes on which packs were found that had left those of their Location.
 	moved *otter.Cache[packstore.Name, []cluster.NodeID]
 	// measured has how full nodes lately were, since a drain places thousands of extents at once.

@@ -86,7 +86,7 @@ func (r *replica) merge(calls []*mergeCall) error {
 }
 
 // ration keeps readers from stopping the writes of refs. Once a shard is two thirds of the way to full, the sets of each name, which
-// is a credential, may grow by only so much under one run of a leader. One that is brimming takes only removals.
+// is a credential, may grow by only so much under one run of a leader. One that is at its limit takes only removals.
 type ration struct {
 	most  int64
 	grown map[string]int64
@@ -97,7 +97,7 @@ const rationsPerShard = 64
 
 func (r *replica) currentRation() ration {
 	switch {
-	case r.brimming.Load():
+	case r.atLimit.Load():
 		return ration{grown: map[string]int64{}}
 	case !r.rationed.Load():
 		r.grown = nil

@@ -55,9 +55,9 @@ type replica struct {
 	writers   keyLocks
 	commits   batch.Batcher[*proposal]
 	merges    batch.Batcher[*mergeCall]
-	// full is set once the database has more than fullBytes in use, and brimming once it has more than brimBytes.
-	full, brimming       atomic.Bool
-	fullBytes, brimBytes atomic.Int64
+	// full is set once the database has more than fullBytes in use, and atLimit once it has more than limitBytes.
+	full, atLimit         atomic.Bool
+	fullBytes, limitBytes atomic.Int64
 	// While the shard is rationed, grown has what each credential has since added to its sets. Only the merge in flight uses that.
 	rationed atomic.Bool
 	grown    map[string]int64
@@ -84,7 +84,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 		scanning:  make(chan struct{}, 1), wake: make(chan struct{}, 1), feeds: newFeeds(server.Consumers),
 	}
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
-	r.brimBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
+	r.limitBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
 	r.merges = batch.Batcher[*mergeCall]{
 		MaxInFlight: 1, MaxWaiting: maxShardWriters, MaxWeight: setsPerProposal, Start: batch.InBackground(r.mergeAll),

@@ -97,7 +97,7 @@ func (r *replica) lacksRoomFor(req refstore.Txn) bool {
 	if req.Steps[0].Key.Kind == refstore.KindNotice {
 		return false // A deletion needs one, and it soon goes again.
 	}
-	if r.brimming.Load() && !slices.ContainsFunc(req.Steps, func(step refstore.Step) bool { return step.Delete }) {
+	if r.atLimit.Load() && !slices.ContainsFunc(req.Steps, func(step refstore.Step) bool { return step.Delete }) {
 		return true
 	}
 	return r.full.Load() && slices.ContainsFunc(req.Steps, addsLastingKey)

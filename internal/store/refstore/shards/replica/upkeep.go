@@ -155,7 +155,7 @@ func (r *replica) checkQuota(ctx context.Context) error {
 	used, file := r.etcd.Size()
 	r.full.Store(used > r.fullBytes.Load())
 	r.rationed.Store(used > r.fullBytes.Load()/3*2)
-	r.brimming.Store(used > r.brimBytes.Load())
+	r.atLimit.Store(used > r.limitBytes.Load())
 	if !r.etcd.OverQuota() {
 		return nil
 	}

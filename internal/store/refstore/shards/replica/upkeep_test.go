@@ -121,7 +121,7 @@ func TestAShardNearItsQuotaKeepsTheRestForDeletions(t *testing.T) {
 	gateway.Push(pushtest.Trunk, root, client.Pack(root))
 	tip, rival := client.Commit(pushtest.Files{"file": "tip"}, root), client.Commit(pushtest.Files{"file": "rival"}, root)
 	gateway.Push(topic, tip, client.Pack(tip, root))
-	leader.brimBytes.Store(0)
+	leader.limitBytes.Store(0)
 	r.setFullBytes(leader, 0)
 	if err := gateway.Try(topic, rival, client.Pack(rival, root)); err == nil || !strings.Contains(err.Error(), "is full") {
 		t.Errorf("a force-push: %v", err)
@@ -149,12 +149,12 @@ func TestAShardThatIsFillingRationsEachCredentialsNames(t *testing.T) {
 	if err := add("a", "modest"); err != nil {
 		t.Errorf("another credential: %v", err)
 	}
-	leader.brimBytes.Store(0)
+	leader.limitBytes.Store(0)
 	r.setFullBytes(leader, 0)
 	if err := add("a", "third"); !errors.Is(err, refstore.ErrUnavailable) {
 		t.Errorf("near the quota: %v", err)
 	}
-	leader.brimBytes.Store(math.MaxInt64)
+	leader.limitBytes.Store(math.MaxInt64)
 	r.setFullBytes(leader, math.MaxInt64)
 	if err := add("b", "greedy"); err != nil {
 		t.Errorf("with room again: %v", err)

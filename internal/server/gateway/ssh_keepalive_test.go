@@ -13,7 +13,7 @@ func TestAPushOverSSHIsAwaitedWhileItsClientAnswers(t *testing.T) {
 			start := time.Now()
 			silent, client := io.Pipe()
 			in := &pacedReader{allowance: sshAllowance(func() { client.Close() }), r: silent}
-			stop := vigil{allowance: &in.allowance, ping: func() error {
+			stop := sshKeepAlive{allowance: &in.allowance, ping: func() error {
 				if time.Since(start) > alive {
 					return io.EOF
 				}
@@ -35,7 +35,7 @@ func TestALongWaitLeavesAPushOverSSHItsWholeAllowance(t *testing.T) {
 		for _, at := range []time.Duration{time.Hour, time.Hour + sshStallLimit/2} {
 			time.AfterFunc(at, func() { _, _ = client.Write([]byte{0}) })
 		}
-		stop := vigil{allowance: &in.allowance, ping: func() error { return nil }}.start()
+		stop := sshKeepAlive{allowance: &in.allowance, ping: func() error { return nil }}.start()
 		_, first := in.Read(make([]byte, 1))
 		stop()
 		if _, second := in.Read(make([]byte, 1)); first != nil || second != nil {

@@ -14,34 +14,34 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// Repair and fsck ask about hundreds of packs at once, and most are a few KiB. So those of up to maxErrandBytes share
+// Repair and fsck ask about hundreds of packs at once, and most are a few KiB. So those of up to maxBatchedBytes share
 // calls. A shared call says only which packs it has dealt with, and each of the others then gets a call of its own.
 const (
-	maxErrandBytes = chunkBytes / 4
-	// One call is about errandsPerCall packs at most, and about errandBytesPerCall.
-	errandsPerCall, errandBytesPerCall = 256, 2 * chunkBytes
-	// A node may have errandCalls of each method in flight, which begin at least errandGap apart.
-	errandCalls, errandGap = 8, 10 * time.Millisecond
+	maxBatchedBytes = chunkBytes / 4
+	// One call is about batchedPerCall packs at most, and about batchedBytesPerCall.
+	batchedPerCall, batchedBytesPerCall = 256, 2 * chunkBytes
+	// A node may have batchCalls of each method in flight, which begin at least batchInterval apart.
+	batchCalls, batchInterval = 8, 10 * time.Millisecond
 	// CopyAll has bulkCalls in flight, and makes each as large as this.
 	bulkCalls, bulkPacksPerCall, bulkBytesPerCall = 4, 8 * gatheredPacks, 4 * chunkBytes
 )
 
 var errLeftOut = errors.New("the pack needs a call of its own")
 
-// errand is one pack's part in a shared call.
-type errand struct {
+// batchedPack is one pack's part in a shared call.
+type batchedPack struct {
 	at      packstore.Location
-	outcome chan errandOutcome
+	outcome chan batchedOutcome
 }
 
-type errandOutcome struct {
+type batchedOutcome struct {
 	checksummed []byte
 	err         error
 }
 
-func (e errand) Weight() int { return max(int(e.at.Size), errandBytesPerCall/errandsPerCall) }
+func (e batchedPack) Weight() int { return max(int(e.at.Size), batchedBytesPerCall/batchedPerCall) }
 
-type errandKey struct {
+type batchKey struct {
 	addr   string
 	method rpc.Method
 }
@@ -52,8 +52,8 @@ func (c *Client) askWithOthers(ctx context.Context, id cluster.NodeID, m rpc.Met
 	if err != nil {
 		return answer{err: err}
 	}
-	e := errand{at, make(chan errandOutcome, 1)}
-	if at.Size > maxErrandBytes || !c.errandsFor(errandKey{node.Addr, m}).AddUnhurried(e, c.calls.Queueing()) {
+	e := batchedPack{at, make(chan batchedOutcome, 1)}
+	if at.Size > maxBatchedBytes || !c.batcherFor(batchKey{node.Addr, m}).AddUnhurried(e, c.calls.Queueing()) {
 		return answer{err: errLeftOut}
 	}
 	select {
@@ -74,22 +74,22 @@ func (c *Client) ReadSmall(ctx context.Context, at packstore.Location) [][]byte 
 	return blocks
 }
 
-func (c *Client) errandsFor(key errandKey) *batch.Batcher[errand] {
-	b, ok := c.errands.Load(key)
+func (c *Client) batcherFor(key batchKey) *batch.Batcher[batchedPack] {
+	b, ok := c.batchers.Load(key)
 	if !ok {
-		b, _ = c.errands.LoadOrStore(key, &batch.Batcher[errand]{
-			MaxInFlight: errandCalls, MinGap: errandGap, MaxWaiting: errandCalls * errandsPerCall, MaxWeight: errandBytesPerCall,
-			Start: batch.InBackground(func(errands []errand) { c.runErrands(key, errands) }),
+		b, _ = c.batchers.LoadOrStore(key, &batch.Batcher[batchedPack]{
+			MaxInFlight: batchCalls, MinGap: batchInterval, MaxWaiting: batchCalls * batchedPerCall, MaxWeight: batchedBytesPerCall,
+			Start: batch.InBackground(func(batched []batchedPack) { c.runBatch(key, batched) }),
 		})
 	}
-	return b.(*batch.Batcher[errand])
+	return b.(*batch.Batcher[batchedPack])
 }
 
-func (c *Client) runErrands(key errandKey, errands []errand) {
+func (c *Client) runBatch(key batchKey, batched []batchedPack) {
 	ctx, cancel := timeouts.WithStretched(context.Background(), callTimeout)
 	defer cancel()
-	packs := make([]packstore.Location, len(errands))
-	for i, e := range errands {
+	packs := make([]packstore.Location, len(batched))
+	for i, e := range batched {
 		packs[i] = e.at
 	}
 	var done []bool
@@ -100,16 +100,16 @@ func (c *Client) runErrands(key errandKey, errands []errand) {
 	} else {
 		done, err = rpc.CallJSON[[]bool](ctx, c.detour, key.addr, key.method, packs)
 	}
-	for i, e := range errands {
+	for i, e := range batched {
 		switch {
 		case ctx.Err() == nil && err != nil:
-			e.outcome <- errandOutcome{err: err}
+			e.outcome <- batchedOutcome{err: err}
 		case i < len(done) && done[i]:
-			e.outcome <- errandOutcome{}
+			e.outcome <- batchedOutcome{}
 		case i < len(read):
-			e.outcome <- errandOutcome{checksummed: read[i].checksummed}
+			e.outcome <- batchedOutcome{checksummed: read[i].checksummed}
 		default: // On a slow link, one pack may come in time though so many did not.
-			e.outcome <- errandOutcome{err: errLeftOut}
+			e.outcome <- batchedOutcome{err: errLeftOut}
 		}
 	}
 }
@@ -157,7 +157,7 @@ func (s server) copyAll(ctx context.Context, packs []packstore.Location) ([]bool
 func doEach(packs []packstore.Location, already map[packstore.Name]bool, do func(packstore.Location) error) []bool {
 	done := make([]bool, len(packs))
 	var working errgroup.Group
-	working.SetLimit(errandsPerCall)
+	working.SetLimit(batchedPerCall)
 	for i, at := range packs {
 		if done[i] = already[at.Name]; !done[i] {
 			working.Go(func() error { done[i] = do(at) == nil; return nil })
