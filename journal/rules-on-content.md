@@ -58,3 +58,11 @@ keys needs an exempt credential for them. A key that a file already has, or a fi
 ## Other libraries
 
 `ProtonMail/go-crypto` and `cloudflare/circl` (BSD), `hiddeco/sshsig` (Apache 2.0) and `bmatcuk/doublestar` (MIT) add 1.5 MB to the program, and 0.3 ms to its start.
+
+## The property under faults
+
+The property's test has no faults of its own. One longer game, `COPPICE_RULES_SEED=7 COPPICE_RULES_STEPS=400`, ran while a script paused a node for 1.5 s, 22 times.
+Its first 201 steps held, and then it **failed:** a squash was refused for a token in its message, and the judge passed it. It was not run again.
+
+The refusal named the queue's own commit. So we infer that the squash quoted the message of one of trunk's commits, which that rule excused, and that the refusal was right.
+The judge gives its squash a fixed message, and cannot see that. It was left as it is. Such a refusal also advises an amend of a commit that the pusher does not have.
