@@ -404,9 +404,9 @@ func (db *DB) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, 
 }
 
 // A scan may be stopped early, so its first page is short. Each of the others is twice the last, up to maxRecordsPerPage.
-const maxRecordsPerPage = 1024
+var firstRecordsPerPage, maxRecordsPerPage = limit.Of(64, 7), limit.Of(1024, 56)
 
-var firstRecordsPerPage, tipsPerPage = limit.Of(64, 7), limit.Of(16<<10, 112)
+var tipsPerPage = limit.Of(16<<10, 112)
 
 // Scan yields every ref of a repository, and then every pin. The caller may take its time over each.
 func (db *DB) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
