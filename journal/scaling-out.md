@@ -311,3 +311,8 @@ Every node searches in the same way when the catalog group loses its leader.
 
 Past 100 nodes, both pauses now grow with the cluster, and have jitter. The leader was then elected in 25 s, and all 300 had joined after 95 s. **They were still not ready at 150 s:** the starved leader kept losing its place.
 Each is one run, and the machine's other load was not the same. So one machine could not count what grows past 216 nodes, and we put 1,000 processes on the next 216 machines instead.
+
+### On 216 machines
+
+**The questions.** A slow shard is no longer shown as unread. Are the wrong answers gone from 216 full machines, and what keeps them from linear? One machine cannot run that many under load.
+And before we borrow 1,000 machines: do 1,000 nodes, four or five to each of these, found a cluster, what grows at each, and do they carry load through the loss of a zone?
