@@ -316,3 +316,34 @@ Each is one run, and the machine's other load was not the same. So one machine c
 
 **The questions.** A slow shard is no longer shown as unread. Are the wrong answers gone from 216 full machines, and what keeps them from linear? One machine cannot run that many under load.
 And before we borrow 1,000 machines: do 1,000 nodes, four or five to each of these, found a cluster, what grows at each, and do they carry load through the loss of a zone?
+
+**No answer was wrong in 483,499 pushes. They took 19,300 a second, which is 62% of linear, so both aims are still missed.** The build was `4efef1a8`, and the load the fifth round's, from generators of four cores. Each column is one run.
+
+| | 24 clusters of 9 | One of 216 |
+|---|---|---|
+| Pushes a second | 30,996; 906 to 1,575 each | 19,324; 19 missed |
+| Push p50; p99, ms | 364; 1,383 | 467; 3,286 |
+| Cores of 432: Coppice; the tunnel and the rest; the hosts'; idle | 198; 120; 34; 79 | 165; 142; 45; 79 |
+| For a push: busy cores' time, ms; Coppice's part | 11.4; 6.4 | 18.2; 8.5 |
+| Calls; packets that servers sent | 12.1; 23.6 | 13.8; 51.5 |
+| Mean advertisement; listing; rest of a push, ms | 204; 90; 185 | 316; 152; 314 |
+
+**Packets are the whole gap.** As many cores idle in both, and 28 more packets at the fourth round's 0.27 ms are 7.5 ms, against the 6.8 that we see. Among nine machines a call shares its packets, and among 216 it pays for its acknowledgements too.
+To reach 80% a push may send 35. That takes five calls fewer, or a transport in which a reply is its own acknowledgement. We built neither. The misses were timeouts, but for one refusal for overload and one unknown outcome.
+
+**The 1,000 nodes were ready after 71 to 74 s, where 216 take 7.** We had allowed 70 s, so our script gave up, and they carried no load. The cluster was then healthy, with 256 shards.
+
+| What grows | Among 1,000 |
+|---|---|
+| A founder's machine, while they join | Full. A change of leader brings it 1,000 searches and polls, and 500 introductions a second until the nodes follow again |
+| The catalog group's leaders | About 20 in 70 s. Members set out 16 times to replace one that was slow only because it led |
+| The leader, once idle | 200 polls a second, and a tenth of a core. Each change costs 1,000 more polls |
+| Memory of an idle node; of a founder | 200 MiB; up to 930 |
+| `coppice status` | 4 to 8 s, with eight asked at once. The leader was replaced again meanwhile |
+
+We could keep a slow catalog leader in a large cluster. But a bad disk there would then slow every revocation, so we left it, and give the founders more cores.
+
+### On 1,000 machines
+
+**The question.** Coppice is meant for up to 1,000 small machines, and no load has met more than 216. There nearly every call has a link to itself, and only one machine in four leads a shard.
+Do they found a cluster, carry the target, and keep every acknowledged branch when a zone is cut off? Fewer machines have too few cores for 1,000 nodes at that load, and share their links. We take one core for each, but for the founders.
