@@ -347,3 +347,5 @@ We could keep a slow catalog leader in a large cluster. But a bad disk there wou
 
 **The question.** Coppice is meant for up to 1,000 small machines, and no load has met more than 216. There nearly every call has a link to itself, and only one machine in four leads a shard.
 Do they found a cluster, carry the target, and keep every acknowledged branch when a zone is cut off? Fewer machines have too few cores for 1,000 nodes at that load, and share their links. We take one core for each, but for the founders.
+
+**We were refused them:** the pool gave no cluster of over 500 that day. So 1,000 machines remain untried. We took the 500, as 494 servers of two cores and six generators, and ran 1,000 nodes on them, two to a machine.
