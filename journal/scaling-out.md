@@ -349,3 +349,18 @@ We could keep a slow catalog leader in a large cluster. But a bad disk there wou
 Do they found a cluster, carry the target, and keep every acknowledged branch when a zone is cut off? Fewer machines have too few cores for 1,000 nodes at that load, and share their links. We take one core for each, but for the founders.
 
 **We were refused them:** the pool gave no cluster of over 500 that day. So 1,000 machines remain untried. We took the 500, as 494 servers of two cores and six generators, and ran 1,000 nodes on them, two to a machine.
+
+**Through all 1,000 gateways the cluster collapsed. Through 216 of them it carried the target, and lost a zone with no push lost.** The build was `5198fc77`, with `--grace 30s`, and the load [the usual one](whole-target.md#set-up). Each row is one run, in this order.
+
+| | |
+|---|---|
+| From start to ready, with founders of four cores: half; 90%; the last | 20.9; 21.3; 21.8 s |
+| Twelve writers make 3 million branches, 500 to a push | **Eleven were refused within 20 s,** as "part of the cluster cannot be reached". We did not trace that, nor count what they had made. So the runs had somewhat over 260,000 branches |
+| The target through all 1,000 nodes, from cold, for 50 s after 30 | **Two generators could not start. The other four missed 70% of their pushes and 94% of their fetches, and counted 97 wrong answers** |
+| The target through 216 nodes of two zones, for 30 s after 20 at a quarter | Five generators missed nothing, with a p50 of 110 to 217 ms and a p99 of 423 to 1,342. The sixth fell behind by itself, and missed 704 pushes and 799 fetches |
+| Half the target through those, for 45 s. The third zone, with trunk's leader, was cut off at about 7 s | No push or fetch missed, and no answer was wrong. The p99 of a second was about 200 ms before, up to 3.1 s in the next ten, and 0.5 to 1.1 s by the end |
+| The audit, with that zone still cut off | 31,821 of that run's 31,821 branches were as acknowledged, each fetched whole |
+
+[The collapse](bugs/many-gateways-swamp-trunk.md) was of trunk's shard alone, and ended with its load.
+
+**79 of 308 landings missed without the zone,** as they were shown no commit that their clone had. By reading, the notes of what they had been served were in that zone's cache, and the generator knows only the commits of trunk from its own run. A full clone would have had a sample.
