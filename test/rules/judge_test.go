@@ -14,7 +14,11 @@ const (
 	ticket       = `^T-[0-9]+`
 )
 
-var fakeToken = regexp.MustCompile(`ghp_[A-Za-z0-9]{36}`)
+var (
+	fakeToken = regexp.MustCompile(`ghp_[A-Za-z0-9]{36}`)
+	// standsFor finds the header in which a commit of the queue's names those that it was made from.
+	standsFor = regexp.MustCompile(`\ncoppice-landed .*`)
+)
 
 // update is one move of a ref, as the slow judge sees it. An id is empty where there is no commit.
 type update struct {
@@ -104,6 +108,17 @@ func (g *game) bringsBack(u update) bool {
 		}
 	}
 	return false
+}
+
+// squashMessage quotes each commit of a change that the branch has neither itself nor as a copy. That includes trunk's.
+func (g *game) squashMessage(u update) (message string) {
+	landed := g.git.Run("rev-list", u.old) + strings.Join(standsFor.FindAllString(g.git.Run("rev-list", "--header", u.old), -1), "")
+	for commit := range strings.FieldsSeq(g.git.Run("rev-list", u.new)) {
+		if !strings.Contains(landed, commit) {
+			message += g.git.Run("log", "-1", "--format=%B", commit) + "\n\n"
+		}
+	}
+	return message
 }
 
 // rule is one that the game has added.

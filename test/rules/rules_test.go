@@ -302,7 +302,7 @@ func (g *game) mergeBreaks(r rule, u update, answer string) bool {
 		g.git.Run("merge", "--quiet", "--no-ff", "--message=merge", u.new)
 	case strings.Contains(answer, "=squash]"):
 		g.git.Run("merge", "--quiet", "--squash", u.new)
-		g.git.Commit()
+		g.git.Pipe([]byte(g.squashMessage(u)), "commit", "--quiet", "--allow-empty", "--file=-")
 	default:
 		g.git.Run("rebase", "--quiet", u.old, u.new)
 	}
