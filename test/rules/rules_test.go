@@ -1,7 +1,8 @@
 // Package rules plays random updates through every door of a real cluster, under rules on content that keep changing.
 // Every update that is taken must pass a slow judge, which is written with stock Git, and every refusal must fail it.
 //
-// COPPICE_RULES_SEED and COPPICE_RULES_STEPS play another game, or a longer one.
+// COPPICE_RULES_SEED and COPPICE_RULES_STEPS play another game, or a longer one. COPPICE_RULES_FAULTS=pause or =kill plays it while one
+// node at a time is paused, or killed and restarted. That is off in `make test`, since the clock then has a say in which game is played.
 package rules
 
 import (
@@ -50,6 +51,7 @@ type game struct {
 	// had lists each ref's tips so far, and commits all that the server has taken.
 	had     map[string][]string
 	commits []string
+	faults  *faults // nil unless they are asked for
 }
 
 // A door tries to move a ref. It returns what it tried, whose credential that was, and what it was told.
@@ -67,6 +69,7 @@ func TestWhatIsTakenPassesTheJudgeAndWhatIsRefusedFailsIt(t *testing.T) {
 	seed, _ := strconv.ParseUint(cmp.Or(os.Getenv("COPPICE_RULES_SEED"), "1"), 10, 64)
 	steps, _ := strconv.Atoi(cmp.Or(os.Getenv("COPPICE_RULES_STEPS"), "80"))
 	g, counts := newGame(t, seed), map[string]int{}
+	g.startFaults(seed)
 	for step := range steps {
 		if step%stepsPerRule == 0 {
 			g.changeRule(pick(g, kinds))
@@ -74,6 +77,10 @@ func TestWhatIsTakenPassesTheJudgeAndWhatIsRefusedFailsIt(t *testing.T) {
 		d, before := doors[step%len(doors)], g.tips
 		tried, who, answer := d.try(g, pick(g, branches), pick(g, []string{"agent", "agent", "bot"}))
 		g.sync()
+		if g.faults != nil && maps.Equal(g.tips, before) && !refusal.MatchString(answer) {
+			g.faults.awaitCalm() // An update whose outcome is unknown may yet be taken, and must be judged as this step's.
+			g.sync()
+		}
 		tried.trunk = before[trunk]
 		where := fmt.Sprintf("step %d, by %s as %s, under %+v: %+v: %s", step, d.name, who, g.rules, tried, answer)
 		outcome := "idle"
@@ -149,12 +156,12 @@ func (g *game) url(credential string) string {
 	return strings.Replace(g.node().URL, "://", "://"+credential+":"+g.tokens[credential]+"@", 1) + "/" + repo + ".git/~"
 }
 
-func (g *game) admin(args ...string) string {
+func (g *game) admin(args ...string) (out string) {
 	g.Helper()
-	out, err := g.cluster.Coppice(args...)
-	if err != nil {
-		g.Fatal(out, err)
-	}
+	g.insist(func() (err error) {
+		out, err = g.cluster.Coppice(args...)
+		return err
+	})
 	return out
 }
 
@@ -184,7 +191,9 @@ func (g *game) call(node *devcluster.Node, credential, method, path string, body
 	request, _ := http.NewRequestWithContext(g.Context(), method, node.URL+"/api/v1/repos/"+repo+path, bytes.NewReader(text))
 	request.Header.Set("Authorization", "Bearer "+g.tokens[credential])
 	response, err := http.DefaultClient.Do(request)
-	if err != nil {
+	if err != nil && g.faults != nil {
+		return err.Error()
+	} else if err != nil {
 		g.Fatal(err)
 	}
 	defer response.Body.Close()
@@ -194,7 +203,10 @@ func (g *game) call(node *devcluster.Node, credential, method, path string, body
 
 // sync reads every branch, and fetches what the server has made.
 func (g *game) sync() {
-	g.git.Run("fetch", "--quiet", "--prune", g.url("admin"), "+refs/heads/*:refs/served/*")
+	g.insist(func() error {
+		_, err := g.git.Try(nil, "fetch", "--quiet", "--prune", g.url("admin"), "+refs/heads/*:refs/served/*")
+		return err
+	})
 	g.tips = map[string]string{}
 	for line := range strings.Lines(g.git.Run("for-each-ref", "--format=%(objectname) refs/heads/%(refname:lstrip=2)", "refs/served/")) {
 		id, ref, _ := strings.Cut(strings.TrimSpace(line), " ")
