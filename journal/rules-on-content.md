@@ -61,8 +61,43 @@ keys needs an exempt credential for them. A key that a file already has, or a fi
 
 ## The property under faults
 
-The property's test has no faults of its own. One longer game, `COPPICE_RULES_SEED=7 COPPICE_RULES_STEPS=400`, ran while a script paused a node for 1.5 s, 22 times.
-Its first 201 steps held, and then it **failed:** a squash was refused for a token in its message, and the judge passed it. It was not run again.
+### A game that failed
 
-The refusal named the queue's own commit. So we infer that the squash quoted the message of one of trunk's commits, which that rule excused, and that the refusal was right.
-The judge gives its squash a fixed message, and cannot see that. It was left as it is. Such a refusal also advises an amend of a commit that the pusher does not have.
+The first try had no support from the test: a script paused a node for 1.5 s, 22 times, during 400 steps of seed 7. It **failed** at step 201, where
+a squash was refused for a token in its message, and the judge passed it.
+
+The pauses had no part in that, since the same game fails at the same step without them. A trace showed that the change was built on trunk, and went to a branch that lacked
+one of trunk's commits, whose message had a token. That commit passes everywhere. But a squash is a new commit, which quotes the message, so the refusal was right.
+The judge had given its own squash a fixed message.
+
+It now quotes the commits that the branch has neither themselves nor as copies. The message of `git merge --squash` would have been simpler, but it quotes those that
+have landed as copies too, and would excuse a wrong refusal. The judgement of what is taken did not change.
+
+One blemish is left: such a refusal names the queue's commit, and advises an amend, though the pusher does not have it.
+
+### Faults in the test
+
+With `COPPICE_RULES_FAULTS`, one of the three nodes at a time is paused, or killed and restarted, for up to 5 s. The next fault comes within 2 s of its being ready.
+Clients go on choosing any node. If a step is neither refused nor seen to be taken, the refs are read again after the fault, so that a late update is judged as that step's.
+
+These are all the games that were played, on a busy machine. A step that is neither taken nor refused by a rule changed nothing: it met a conflict, say, or a dead node.
+
+| Judge | Seed | Steps | Faults | Taken | Refused | Result |
+|---|---|---|---|---|---|---|
+| former | 7 | 400 | 22 pauses, by a script | | | **failed** at step 201 |
+| former | 7 | 400 | none | | | **failed** at step 201 |
+| former | 1 | 80 | none | 50 | 16 | held |
+| new | 1 | 80 | none; once with the race detector, and once without | 50 | 16 | held, with the same counts for each door |
+| new | 7 | 400 | none | 190 | 157 | held |
+| new | 7 | 400 | 98 pauses | 212 | 136 | held |
+| new | 2 | 300 | 102 pauses | 183 | 67 | held |
+| new | 1 | 300 | 78 kills | 154 | 79 | held |
+| new | 3 | 300 | 75 kills | 130 | 94 | held |
+| new | 1 | 80 | 27 kills, with the race detector | 37 | 17 | held |
+| new, no lists | 4 | 300 | 81 pauses | 171 | 84 | held |
+| new, no lists | 5 | 300 | 62 kills | 150 | 72 | held |
+
+After it changes a rule, the game lists the rules on each node, which waits for a paused one and brings it up to date. That could hide a node that takes an update by a rule that
+has been replaced. So the last two games were played by a copy of the test that made no such lists. It would have excused a refusal by the former rule, and met none.
+
+Not tried: partitions, lost disks, two faults at once, several clients at once, and a queue with checks. No bug was planted to see whether the faults find more than the plain game does.
