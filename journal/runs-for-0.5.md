@@ -119,3 +119,25 @@ So the names cost what the index did, and are the first thing to cut: a plain fe
 
 [A unit](performance-at-3e603e48.md#two-loads-on-one-machine) cost 14.4 ms, 31 calls and 77 packets at 00702a9b, and on an ordinary day 23.4, 52 and 126. At 3e603e48 those are 15.5, 31 and 71, and 21.5, 35 and 62.
 So an ordinary day gained, and the basic load, where each fetch is a stranger's first, did not.
+
+## Why the whole suite kept failing
+
+CI failed at ba1db24c. Three scripts on the shared cluster got 503, and `TestBystandersPushBesideEveryAttack` failed. Its output was cut, so we have no log of the scripts' nodes.
+
+**The attacks** had [a cause in the server](bugs/long-listing-passes-for-a-silent-shard.md), which a profile found, and which is fixed.
+
+**The scripts' 503s were not reproduced.** These are what we found beside them.
+
+| Guess | Trial | Result |
+|---|---|---|
+| The disk stalled | We flushed 3.8 GB while timing fsyncs | The slowest took 0.33 s, so this is unlikely |
+| The suite starves itself | Four packages ran 32 tests each, on a machine that was also busy, with 400 to 900 threads runnable | **61 tests failed** before we stopped it, most as the catalog took over 10 s. The scripts' first node had a quarter of a core |
+| The compiler runs beside the clusters | We timed the programs that tests build on first use | 24 minutes of CPU, all of it in the end-to-end stage when the cache is cold |
+
+The Makefile meant each package to have eight cores, but each saw all 32. Now each sees its share, and those programs are built first. No test's limits changed.
+**It is a lighter gate all the same:** eight scripts share a cluster at once, where 32 did, and that crowd had found real bugs. Its [second reader](second-reading-0.5.md) says so too. `go test ./test/scenarios` by itself still runs as many as there are cores.
+
+| Run | Result |
+|---|---|
+| `scenarios`, `operations`, `faults` and `differential` of ba1db24c, each on eight cores | Passed |
+| The whole suite at 2509ecbe, on 24 cores beside other work | Passed, in 32 minutes |
