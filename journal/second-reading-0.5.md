@@ -116,3 +116,41 @@ A third model, which wrote none of them, read these at f764fac7.
 | cb10fe4c, steady load, new in 0.5 | **Eased.** The gate has 5 s to learn the rate, and not 2. The slow part also fell from 6 s to 3, until 243b3a2d. |
 | 57dfad92 and 14add0b5, a starting node | As strict. The counts are still exact. |
 | Earlier easings | Mended: a slow shard that seems down, posts to one key, and one credential's long work. Not mended: the gate's 6 s, `trunk-shard-down.txtar`, and three deleted tests of listings. |
+
+## The last changes
+
+A fourth model, which wrote none of them, read these. It first read what the last reader had left.
+
+| Commit | Verdict |
+|---|---|
+| 1eeae67a, SHA-256 in the differential test and the fault checker | As strict. No game or configuration went, and no width of an id is left in either. `make faults` lacked the two new configurations until 0b74b5df. A transcript is always replayed with SHA-1. |
+| 1bd7680b | As strict for SHA-1. `rules.txtar` no longer runs with SHA-256, where a new script tries one rule. |
+| 0181c1ad and ebd320b7, the cache in the fault checker | They only add. Its readers are judged as any others are. |
+| 5e8a6c30, the judge of leaders | **Less strict,** as the table above says. No test has real peers that are all late. |
+| The promises, from f764fac7 to ba1db24c | One is stronger, and one is new. **One is weaker:** a first push of SHA-256 needs the catalog group. 0.4 took no such push at all. |
+| 5a4860e5 and 4dc5be90, the shorter manual | Every promise is in `test/README.md`, word for word, and still binds. The changelog keeps each step that 0.5 asks for. |
+
+### Tests
+
+| Commit | Verdict |
+|---|---|
+| 61ddae7e, marks on two tests of slow leaders | **Eased.** One is 0.4's `TestALeaderStarvedOfCPUIsReplacedAndNoPushIsLost`, so its mark excuses [a regression](bugs/stalling-leader-keeps-its-shard.md). It also excused a lost push, until 4dcd59a9. |
+| 2a722add, each package's share of the cores | No test, limit or timeout changed. **The load is lighter:** eight scripts share a cluster at once, and not 32, and the 32 had found real bugs. |
+| 5198fc77 and 1cc16f51, a scan's pages | **Eased a little.** Under tiny limits a page grows from 7 records to 56, so a mend's time in a fault run is not like for like. |
+| 868aabbc, megabytes of catalog | As strict, but that the large case runs without the race detector. |
+| 9c127937, the failure detector | Stricter. It has one try where it had ten, and Raft's timer cannot pass it. |
+| 542500b0 and a6cbfccb, the models of sideloads and of memory | Stricter. A pack may be deleted at any time, and one answer must make a witness. |
+| a0f5fc89, the rules' slow judge | As strict. It excuses the refusal of a squash only if a message that the squash quotes has a secret. cbcdf262 leaves the usual game as it was. |
+| 1c8ebffd, the start of `coppice dev`; 922e5240, what first fetches allocate | Stricter. The second allows 14,000 allocations and not 16,000. 0.4 allowed 8,000. |
+| 1b94626f, the simulation's hook | It changes no game. |
+
+The reader found no fault in the server's changes from ba1db24c to cbcdf262.
+
+### Limits
+
+| Limit | Ground | Verdict |
+|---|---|---|
+| [A snapshot of memory](bugs/old-memory-passes-no-gate.md#what-no-node-can-tell), for a peer that has had no answer since | pasts | Accepted. The gap that the first reader rejected is closed. |
+| [A fork that 0.4 made](forks.md#forks-that-04-made) | pasts | Accepted, since the disk is now kept and named. Its pushes cannot be got back, and the known issues say so. |
+
+Both can still lose an acknowledged push. Each needs a machine that was rolled back, and a second fault.
