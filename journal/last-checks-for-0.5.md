@@ -62,4 +62,64 @@ One change of the server, 07a464d3, came after these. Only the last run of a clu
 
 ## The differential test
 
-Its short games passed at daefbd11. We stopped a few long games of cb10fe4c after 16 minutes, with no verdict. So `make differential` has not run whole on this release.
+Its short games passed at daefbd11. We stopped a few long games of cb10fe4c after 16 minutes, with no verdict. So `make differential` has not run whole on this release, though [40 of its games have](#forty-long-games).
+
+## The final server
+
+Another model that wrote none of the server made these. The final server is that of 4aae2167. The machine's load was between 60 and 350, and the nodes' folders were in memory, so no fsync was tested.
+A star marks a commit before it was rebased. 53871cde* lacked only the changes in review, some new names and a scan's tiny pages.
+
+### Every fault, from outside
+
+[The list](../test/promises/list.md) gained twelve promises of 0.5, which no client of this checker tries. It has rules for 124 of its 214.
+These are the steps of `make promises`, with six minutes or more in place of five, so that each run played all 19 faults.
+
+| At | Nodes | Seed | Acknowledged writes | Result |
+|---|---|---|---|---|
+| 53871cde* | 6, with `--machines --tiny` | 72 | 10,300 | All 44 rules held |
+| 4aae2167 | 3 | 73 | 16,403 | All 44 held |
+| 4aae2167 | 6, with `--machines --tiny` | 74 | 13,394 | All 44 held |
+
+The fetch that once took over a minute did not recur, and is still untraced.
+
+At 53871cde*, users of stock Git also pushed up to 150 new refs at once to six nodes, in both formats. That held through outages, a kill, a wipe, a power cut and a restore.
+**In a partition, 93 checks found an advertisement without an own or a named ref.** The few that we traced were made or named during the cut, as in [the known limit](bugs/push-across-a-cut-still-misses-its-branch.md).
+
+### All the scripts of earlier bugs
+
+Of 186, 183 passed at ba1db24c, and 184 at 4aae2167.
+
+| Script | ba1db24c | 4aae2167 | Why |
+|---|---|---|---|
+| A renamed repository's crowd is never unlisted | Failed | Failed | Only an administrator now unlists. |
+| `--deepen` among 33,000 refs | No verdict in 900 s | Passed in 848 s | Its one pusher is now shown its own refs, and Git matches 3,000 refspecs against them. The server took 0.5 s for a push. |
+| A burst on six nodes that share a core | **Failed.** Three of another token's pushes timed out, and one was told of a dead shard. | Passed, as 0.4 did beside it | Untraced. Other work had that core too. |
+| A shallow clone of 3.2 million files, with no worker | Passed, in 77 s of 90 | **Failed.** It had no answer in 90 s. | Probably the load. With a longer limit, the two then took 85 and 80 s side by side. |
+
+Two that pass are about the indexer, which has gone. They now show only that a commit is found by its id.
+
+### What earlier releases stored
+
+The real programs made each cluster under load. After the upgrade came six kinds of clone, fetches by id, the ref log, undo, a backup and its restore, more load, and `fsck`.
+
+| From | At | How | Result |
+|---|---|---|---|
+| 0.1 with a bucket; 0.2 after a crash | ba1db24c and 4aae2167 | | Whole. So was 0.1 at 53871cde*. |
+| 0.3 after a crash | 4aae2167 | | Whole |
+| 0.3, with one node late | 53871cde* | `resume` | Whole. **The script failed,** since `fsck` rightly warned of the absent node. |
+| 0.4 after a crash | 53871cde* and 4aae2167 | The second upgrade was killed 14 times | Whole |
+| 0.4 on six nodes, with a bucket | 4aae2167 | | Whole |
+| 0.3 and 0.4, with LFS, statuses, tokens and a backup of their own | 4aae2167, and 0.3 at ba1db24c | The backup went into an empty cluster | **The script failed** for callers' names, which their backups lack. From 0.3 it also missed a quota's count. The real 0.4 fails both ways from 0.3. All else held. |
+
+### Forty long games
+
+`make differential` has 192. We played 40 with seed 73, half in each format: 22 random ones, 14 of listings and 4 of shallow clones, over all six configurations. 26 were at ba1db24c, and 14 at 53871cde*.
+
+**They found that no SHA-256 trunk ever got a snapshot.** Its graph is stored under the zero id, which the pack's writer took for SHA-1, so the task failed every 5 s. Only the nodes' logs showed it. It was fixed in cc3b6f5a.
+
+38 games passed. Two failed by faults of the test, which are still open:
+
+| Game | How it showed | Cause |
+|---|---|---|
+| `tiny-6/73290` | Coppice's twin said "bad object" | A tag of a file moved before Git went back for it. Git 2.39 and 2.56 fail in the same words with their own server. Only Coppice's partial clone had the file, and so followed the tag. |
+| `tiny-6/73244` | Only Coppice's twin followed a tag of a tree | Coppice refuses that `--shallow-exclude` in version 0, so the test repeats it in version 2, but only in that twin. In version 0 Git misses the tag, with 0.4 too. |
