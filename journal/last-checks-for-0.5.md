@@ -67,7 +67,7 @@ Its short games passed at daefbd11. We stopped a few long games of cb10fe4c afte
 ## The final server
 
 Another model that wrote none of the server made these. The final server is that of 4aae2167. The machine's load was between 60 and 350, and the nodes' folders were in memory, so no fsync was tested.
-A star marks a commit before it was rebased. 53871cde* lacked only the changes in review, some new names and a scan's tiny pages.
+A star marks a commit before it was rebased. 53871cde* lacked only the changes in review, some renaming in the code and a scan's tiny pages.
 
 ### Every fault, from outside
 
@@ -113,7 +113,7 @@ The real programs made each cluster under load. After the upgrade came six kinds
 
 ### Forty long games
 
-`make differential` has 192. We played 40 with seed 73, half in each format: 22 random ones, 14 of listings and 4 of shallow clones, over all six configurations. 26 were at ba1db24c, and 14 at 53871cde*.
+`make differential` has 192, and last [ran whole](bugs/differential-test-remembers-the-first-git.md) at 7bda1541. We played 40 with seed 73, 21 of them with SHA-256: 22 random ones, 14 of listings and 4 of shallow clones, over all six configurations. 26 were at ba1db24c, and 14 at 53871cde*.
 
 **They found that no SHA-256 trunk ever got a snapshot.** Its graph is stored under the zero id, which the pack's writer took for SHA-1, so the task failed every 5 s. Only the nodes' logs showed it. It was fixed in cc3b6f5a.
 
