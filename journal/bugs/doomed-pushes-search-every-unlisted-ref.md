@@ -1,6 +1,6 @@
 # After a disaster, pushes that rested on what was lost filled the cores, and a mend crawled
 
-**Open** until that run passes. It has not been made since the last fix.
+**Open** until that run passes. With these fixes and [a quicker search for damage](../fault-runs-for-0.5.md#the-slow-mend), it gets through eight disasters, and fails at the ninth, on cores that it shares.
 
 **Found by** `make faults SEED=2 ONLY=disasters-six`, by the rule `mended`. An even seed unlists the branches.
 

@@ -1,6 +1,6 @@
 # Under load, a wiped node of an aged cluster is not ready within 30 s
 
-**Open.**
+**Open.** Repair now rests for a fixed time after each step (65dc9b9e), which may have fixed it. The run has not been made since.
 
 **Found by** `make faults ONLY=three`, by the rule `recovery`, after 700 s of load.
 
