@@ -88,3 +88,8 @@ What is new since `48e27d9f` is 2.9 merges of names and 1.7 more swaps for a uni
 - After the kills, half of the machines were ready in 6.6 s, 90% in 7.4 and the last in 7.5.
 - Sixteen machines cannot carry the target. No answer was wrong without the zone, and all 47,865 branches were as acknowledged, each fetched whole.
 - No run lasted 15 minutes, and the ordinary day was not run again.
+
+## For 0.5
+
+**The questions.** No run of the redesign has lasted a minute. On 24 machines of four cores, is its p99 level for 15 minutes at the whole target, and how far from the floor's and 0.4's on the same machines?
+What gives way first under each part of the next target, and what does the loss of a zone cost now? One machine cannot carry these loads beside their generators.
