@@ -93,3 +93,58 @@ What is new since `48e27d9f` is 2.9 merges of names and 1.7 more swaps for a uni
 
 **The questions.** No run of the redesign has lasted a minute. On 24 machines of four cores, is its p99 level for 15 minutes at the whole target, and how far from the floor's and 0.4's on the same machines?
 What gives way first under each part of the next target, and what does the loss of a zone cost now? One machine cannot carry these loads beside their generators.
+
+**It does not hold the target for 15 minutes. It fell behind in the eighth, and 6% of all pushes and 23% of fetches missed.** No answer was wrong. The build was `4aae2167`, and the method as above.
+The floor and `48e27d9f` ran first, for 25 s each. The long run began a minute after its branches were made. The limit is still about 12 ms by count, and the floor by trial.
+
+| | The floor | `48e27d9f` | Now, the second minute | Now, the last two |
+|---|---|---|---|---|
+| A typical push; the slowest 1%, ms | 46; 235 | 99; 368 | a second's p99 is about 650 | a miss |
+| Pushes a second | 3,027 | 3,004 | 2,994 | 2,417 |
+| Cores of 96: computing | 11 | 23 | 28 | 39 |
+| in system calls, mostly sending | 13 | 13 | 12 | 11 |
+| the tunnel, and the rest of the kernel | 23 | 25 | 24 | 22 |
+| taken by the hosts; waiting for a disk | 10; 2 | 10; 2 | 8; 1 | 7; 1 |
+| idle | 37 | 24 | 24 | 17 |
+| Idle, %: the median machine; at 90%; the last | 40; 28; 25 | 23; 19; 14 | 24; 18; 14 | 18; 9; 6 |
+| For a unit: the server's CPU, ms; calls; packets | 7.9; 23; 77 | 11.8; 20; 81 | 13.3; 20; 72 | 20.4; 32; 68 |
+| Of those calls: reads of packs; fetches handed to another node | | 0.4; 0.2 | 2.2; 0.2 | 9.0; 2.2 |
+| Mean at the server, ms: advertisement; the push itself; one commit | | 46; 43; 12 | 113; 93; 18 | 1,689; 1,503; 164 |
+| a fetch's listing; its pack | | 87; 43 | 229; 79 | 4,527; 1,642 |
+| Largest node, GiB | 4.2 | 1.7 | 4.0 | 5.6 |
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 to 15 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Mean of each second's p99, s | 1.1 | 0.7 | 1.6 | 0.8 | 0.6 | 1.0 | 1.2 | 2.4 | 5.7 | 5.9 to 8.9 |
+| Commands missed | 16,199, at one generator | 0 | 0 | 1 | 0 | 0 | 0 | 20,224 | 237,206 | 340,000 to 490,000 each |
+
+| Phase, s | Half of the machines | 90% | The last |
+|---|---|---|---|
+| From start to ready | 2.1 | 2.1 | 2.1 |
+| Making 3 million branches, over six generators: `48e27d9f`; now | 40; 59 | 42; 60 | 42; 60 |
+
+**The machines were computing, and overload fed itself.** In the last minutes a unit made four times the reads of packs, and handed on over ten times the fetches. We take it that a late fetch finds its branch moved on, and leaves the quick path.
+We did not trace what tipped it over. [An earlier build also worsened in the eighth minute](whole-target.md#with-paced-reads-and-group-commit), as reclaim and compaction began. It recovered when the load stopped.
+
+**The last were last** because their shards' commits took 0.3 to 1.6 s on full cores, against a mean of 0.16. The hosts also took a core from each of two machines.
+
+**What stands in the way** is 28 cores of computing where the floor needs 11, on machines that are full at about 20% idle. So nothing is left for upkeep. The profile is still flat: system calls 16%, and allocation 13%.
+
+These followed on the same cluster, once each.
+
+| | Result | What gives way |
+|---|---|---|
+| The target, with 60,000 users who each have a minted token, spread evenly, for 17 s. Most pushes are a name's and a token's first | Nothing missed. Push p50 440 ms, p99 2,438 | The same cores. A unit takes 14.9 ms |
+| 500 sparse clones and 3,000 pulls a second, 200 commits behind, beside a tenth of the target, for 15 s. They sent Git's requests without Git, in 20,000 files | Nothing missed. The p99 was 3.6 s for a clone, 1.5 for a pull and 0.8 for a push | Cores. The machines were 56% busy, so all the pushes would not fit beside them |
+| 30 million branches | Not run, for want of time | |
+| Half the target for 30 s, through two zones. The third was killed and wiped after 6 s | No push or fetch missed. Push p50 139 ms, p99 776, longest 2.0 s. 47 of 177 landings missed. All 25,434 branches were as acknowledged | Notes in the cache, as below |
+
+### On one machine
+
+`48e27d9f` and `fd6212a7` ran three times in turn on 32 quiet cores, and `target` with `4aae2167`. [The page](../docs/performance.md#on-one-machine) has the figures.
+
+- **Three nodes are further from the target than 0.4's were.** They took 2,300 pushes a second with three fetches each, against 2,750 with 3.8, on the same 17 or 18 cores. We made a tenth of the branches, to save time.
+- **A fetch takes 5.7 round trips,** where [an earlier build took 4.3](distance.md). With no delay its median is 13 ms, against 5 for 0.4. We did not trace the extra trip.
+- **Landings miss when a node is frozen or killed:** 14, 17 and 13 in a run, and none in 0.4. Each was shown no commit that its clone had. By reading, the note of a fetch is now in one node's cache, where the index had three copies.
+  The generator knows trunk only from the start of its run, so it calls that a miss. A full clone has an older sample, and resends at most twice what it is behind.
+- **The cache** took a fetch with nothing new from three long trips to one, a push from three to two, and a fetch after it from four to two. 200 cold clones of 16 MB at once were all right, and moved 17.7 MB.
