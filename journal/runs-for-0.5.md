@@ -141,3 +141,5 @@ The Makefile meant each package to have eight cores, but each saw all 32. Now ea
 |---|---|
 | `scenarios`, `operations`, `faults` and `differential` of ba1db24c, each on eight cores | Passed |
 | The whole suite at 2509ecbe, on 24 cores beside other work | Passed, in 32 minutes |
+| The whole suite at c48c326b, in a clean clone on 32 idle cores | Passed, in 23 minutes with a warm build cache. An earlier start was stopped after its lint, to take in the last documents |
+| `TestTheCostOfAPushAndItsFetchesDoesNotRise`, 20 times | Passed. **Its margin is thin:** five runs needed a second of their five windows, for 1,515 to 1,540 KB against 1,500. Beside other work, one run had needed four |
