@@ -15,20 +15,14 @@ A model testing from outside found 8 of 8 such branches missing.
 
 **What has ended.** [Rows](../rows.md) replaced the hints. A writer tells two of three places, and a reader hears from two or fails.
 
-**What is left is a limit.** Six to eight nodes have only two sets of shards, A and B, and so no third place. A node that reaches only A cannot tell these pasts apart:
+**What was left** in 0.5: six to eight nodes have only two sets of shards, A and B. Each home had a spare in the other's set, so a writer could use A alone and a reader B alone.
+A partition did that, and so did two outages within 15 s. A fetch across a healing cut then pruned its user's own branch. We called it a limit, since a node that reaches only A cannot tell
+a dead B from one that is cut off and has made the branch. That proof assumed that the push must succeed.
 
-| Past | What a push must do |
-|---|---|
-| B is dead. | Go on, since a dead shard stops only its own refs. |
-| B is cut off, took A for dead, and has made the caller's branch `x`. | Fail, or `git push origin :` passes over `x`. |
+**Fix.** There is one spare, so any two of the three places meet. With two sets it is the one that 0.5 had beside the first home, so no key moved. Workers hand on what the other has.
+A node of 0.5 that writes in an outage still has the bug, and until its notices are handed on, `fsck` may call a row wrong.
 
-B must make `x`, by the same rule. So the push goes on. The same holds if B dies within 15 s of A's return, before it has handed over its notices. No tip is stale, and a push that names `x` fails.
-Nine nodes close this. [Names](../names-in-the-log.md) follow the same rule, and have the same limit.
+**Cost.** On six to eight nodes, a set that has lost its majority stops the half of all user names whose first home is there, by any URL, and every ref that one of them owns. Trunk often has such an owner.
+To place three sets on six nodes would win that back. It was not tried. The tests that push while a shard is down now have nine nodes.
 
-**No design can end it while a dead shard stops only its own refs.** Let A's members be three nodes, and B's the other three. That promise has A's three make branches and serve pushes while B's three are dead,
-and the reverse. Now cut the two apart. Each side hears just what it would if the other were dead: nothing. So B's side makes `x`, and A's side serves a push that knows nothing of `x`. This holds wherever anything is stored.
-
-So the lead that was untried here, to keep the spare's notices on four nodes of the six, only moves the cost: with either shard's nodes dead, no branch could be made on the other.
-With three sets of shards the promise is weaker than it sounds, since a side with only one of them may fail, and that is what closes the gap.
-
-**Test.** `TestAPushIsShownARefThatWasMadeBeyondAPartition`. `TestWithTwoDomainsAPushIsShownARefThatWasMadeBeyondAPartition` is expected to fail.
+**Test.** `TestAPushIsShownARefThatWasMadeBeyondAPartition` and `TestAListingThatSucceedsHasEveryAcknowledgedRefAndName`.

@@ -154,15 +154,21 @@ func (n Names) writeUnder(ctx context.Context, state *cluster.State, who Namer, 
 		return refusal
 	}
 	homes := who.homesOf(rows)
-	if refusal := give(homes...); refusal != nil || !m.Partial {
-		return held, cmp.Or(refusal, failures[homes[0]])
+	if refusal := give(homes...); refusal != nil {
+		return held, refusal
 	}
-	for i := 0; i < len(rows.Layouts) && slices.ContainsFunc(homes, func(home refstore.Set) bool { return failures[home] != nil }); i++ {
+	if err := failures[homes[0]]; err != nil && !m.Partial {
+		return held, err
+	}
+	for i := range rows.Layouts {
+		if rows.Layouts[i].Count == 0 || !slices.ContainsFunc(homes, func(home refstore.Set) bool { return failures[home] != nil }) {
+			continue
+		}
 		at := who.placesIn(&rows.Layouts[i])
 		failed := []error{failures[homes[0]], failures[who.setAt(refstore.KindNames, at.homes[1])]}
 		err := cmp.Or(failed...)
-		if up := slices.Index(failed, nil); up >= 0 && err != nil {
-			spare := who.setAt(refstore.KindSpareNames, at.spares[1-up])
+		if needsSpare(failed) {
+			spare := who.setAt(refstore.KindSpareNames, at.spare)
 			_ = give(spare) // It is among the failures.
 			err = failures[spare]
 		}

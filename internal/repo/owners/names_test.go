@@ -64,7 +64,7 @@ func TestNamesComeInTheSameReadAsTheRows(t *testing.T) {
 }
 
 func TestADeadShardNeitherStopsNorHidesAName(t *testing.T) {
-	for _, shards := range []int{2, 3, 4} {
+	for _, shards := range []int{3, 4} {
 		w := newWorld(t, shards)
 		want := []string{"before"}
 		w.name(annsLaptop, want...)
@@ -75,9 +75,7 @@ func TestADeadShardNeitherStopsNorHidesAName(t *testing.T) {
 			w.wantNamed(want...)
 			_ = w.work()
 			w.down.Clear()
-			if w.wantNamed(want...); shards == 2 { // With no third place, the next outage must wait for the hand-off.
-				w.must(w.work())
-			}
+			w.wantNamed(want...)
 			w.inEachOutage(func(cluster.ShardID) { w.wantNamed(want...) })
 		}
 		if w.must(w.work()); len(w.keys(refstore.KindSpareNames)) > 0 {

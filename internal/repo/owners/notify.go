@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -114,7 +115,9 @@ func (n *Notifier) notifyAll(ctx context.Context, ref refstore.Key, labels []ref
 		oldest = min(oldest, stamp)
 		all.Go(func() error { return n.notify(ctx, state.Rows.Layout(s.layout), s, stamp) })
 	}
-	if err := all.Wait(); err != nil {
+	if err := all.Wait(); isLate(err) {
+		return refstore.Fence{}, fmt.Errorf("%w: %w: noting the update for the ref's owners", admit.ErrOverloaded, refstore.ErrUnavailable)
+	} else if err != nil {
 		// It is quoted and not wrapped, so that the unknown outcome of a notice does not pass for the swap's.
 		return refstore.Fence{}, fmt.Errorf("%w: noting the update for the ref's owners: %s", refstore.ErrUnavailable, err.Error())
 	}
@@ -158,13 +161,19 @@ func (n *Notifier) notify(ctx context.Context, layout *cluster.RowLayout, s subj
 	failures[0] = give(at.homes[0])
 	failures[1] = second.Wait()
 	err := cmp.Or(failures[:]...)
-	if up := slices.Index(failures[:], nil); up >= 0 && err != nil {
-		err = give(at.spares[1-up])
+	if needsSpare(failures[:]) {
+		err = give(at.spare)
 	}
 	if err == nil {
 		n.stamps.Set(s, stamp)
 	}
 	return err
+}
+
+// needsSpare reports whether just one of the two homes has failed, and not by being late.
+func needsSpare(failures []error) bool {
+	err := cmp.Or(failures...)
+	return err != nil && !isLate(err) && slices.Contains(failures, nil)
 }
 
 // suitsWideNotice counts some notices, and reports whether their owner is large, or is having more refs changed than rows could hold.

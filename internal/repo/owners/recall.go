@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -96,8 +95,8 @@ func (r *recall) finish(ctx context.Context, results []refstore.Result) (Recalle
 		failed[i] = r.take(ctx, r.homes[i], some)
 	}
 	err := cmp.Or(failed...)
-	if up := slices.Index(failed, nil); r.layout != nil && up >= 0 && errors.Is(err, refstore.ErrUnavailable) {
-		spare := r.setAt(refstore.KindSpareNames, r.placesIn(r.layout).spares[1-up])
+	if up := slices.Index(failed, nil); r.layout != nil && up >= 0 && isDown(ctx, err) {
+		spare := r.setAt(refstore.KindSpareNames, r.placesIn(r.layout).spare)
 		for _, set := range []refstore.Set{spare, r.homes[up]} { // in the order in which names move
 			if err = r.take(ctx, set, r.DB.Store().Read(ctx, r.queriesFor(set, r.Others > 0)...)); err != nil {
 				break

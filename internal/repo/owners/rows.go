@@ -15,15 +15,15 @@ import (
 )
 
 // An owner's refs lie on every shard. So that a push need not ask them all, the owner has a row for each, with its name and tip.
-// The rows are one record, with a copy in each of two slots, the homes of the owner's user name. Two more slots are spares.
+// The rows are one record, with a copy in each of two slots, the homes of the owner's user name. A third slot is the spare.
 //
-//  1. Before a swap, its writer puts a notice for the ref at both homes of each owner, or at a spare for a home that is down.
+//  1. Before a swap, its writer puts a notice for the ref at both homes of each owner, or at the spare for a home that is down.
 //     The notice is stamped with the epoch, and the swap relies on that. Later swaps use the same notice (notify.go).
-//  2. Once the ref's watermark has passed the stamp, a worker swaps the notice for the ref's row. A spare's notices are handed to
+//  2. Once the ref's watermark has passed the stamp, a worker swaps the notice for the ref's row. The spare's notices are handed to
 //     the homes (settle.go).
 //  3. A reader believes a row that both homes have, unless either has a notice for it. It reads the other refs' records (shown.go).
 //
-// The invariant: while the spares have no notice for a ref, each home has a notice for it or the right row. Check tests that, and
+// The invariant: while the spare has no notice for a ref, each home has a notice for it or the right row. Check tests that, and
 // test/model/rows.pml has the protocol.
 //
 // A wide notice stands for all the refs of an owner, and is settled from the owner tables. One whose owner has too many refs for
@@ -51,8 +51,12 @@ type place struct {
 	salt   int
 }
 
-// places are a user name's. Each spare stands in for the home of its index. It is in a third domain, or else in the other home's.
-type places struct{ homes, spares [2]place }
+// places are a user name's. A writer tells two of the three and a reader hears two, so they always meet. The spare is in a third
+// domain, or else in the first home's, which the user name then cannot do without.
+type places struct {
+	homes [2]place
+	spare place
+}
 
 func placesOf(layout *cluster.RowLayout, repo cluster.RepoID, name uint64) (p places) {
 	at := place{repo: repo, layout: layout.ID, name: name, salt: -1}
@@ -68,10 +72,10 @@ func placesOf(layout *cluster.RowLayout, repo cluster.RepoID, name uint64) (p pl
 	p.homes[1] = outside(first)
 	second := domain(p.homes[1])
 	if layout.Count == 2 {
-		p.spares = [2]place{outside(first), outside(second)}
+		outside(first) // Release 0.5 has a second spare here, and its salt fixes this one's.
+		p.spare = outside(second)
 	} else {
-		third := outside(first, second)
-		p.spares = [2]place{third, third}
+		p.spare = outside(first, second)
 	}
 	return p
 }

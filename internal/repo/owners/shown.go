@@ -100,6 +100,9 @@ func (req Request) own(ctx context.Context, db *refdb.DB, first reader) (Listing
 		reads.WithLabelValues("rows").Inc()
 		return req.resolve(ctx, db, known)
 	}
+	if isLate(rowsErr) {
+		return Listing{}, rowsErr
+	}
 	reads.WithLabelValues("tables").Inc()
 	listing, err := req.askTables(ctx, db, req.ForPush && db.State().Rows.Newest().Count > 0)
 	isPartial := errors.Is(err, refstore.ErrPartial)
@@ -279,7 +282,9 @@ func recordOf(result refstore.Result) (*refdb.Record, error) {
 	return refdb.Decode(result.Entry)
 }
 
+func isLate(err error) bool { return errors.Is(err, admit.ErrOverloaded) }
+
 // isDown tells a shard that is away from one that is only overloaded. What a client is shown must not depend on how busy that is.
 func isDown(ctx context.Context, err error) bool {
-	return errors.Is(err, refstore.ErrUnavailable) && !errors.Is(err, admit.ErrOverloaded) && ctx.Err() == nil
+	return errors.Is(err, refstore.ErrUnavailable) && !isLate(err) && ctx.Err() == nil
 }

@@ -112,10 +112,10 @@ func readTwo(ctx context.Context, db *refdb.DB, repo cluster.RepoID, name uint64
 	at := placesOf(layout, repo, name)
 	views, errs := viewsOf(db, state, at.homes[:], first(ctx, queriesFor(group, at.homes[:])...))
 	up := slices.Index(errs, nil)
-	if up < 0 || !errors.Is(errs[1-up], refstore.ErrUnavailable) {
+	if up < 0 || !isDown(ctx, errs[1-up]) {
 		return views, errors.Join(errs...)
 	}
-	for i, p := range []place{at.spares[1-up], at.homes[up]} { // in the order in which notices move
+	for i, p := range []place{at.spare, at.homes[up]} { // in the order in which notices move
 		one, errs := readPlaces(ctx, db, state, group, p)
 		if errs[0] != nil {
 			return nil, errs[0]

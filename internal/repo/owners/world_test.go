@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 const (
@@ -42,6 +43,9 @@ type world struct {
 	tips     atomic.Uint32
 	// refsLag has reads of refs say that their watermarks have yet to rise.
 	refsLag atomic.Bool
+	// areOnlyLate says how the shards that are down fail, and refusesMerges is a family that takes none.
+	areOnlyLate   atomic.Bool
+	refusesMerges atomic.Pointer[refstore.Key]
 	// beforeSwap, if set, may hold a transaction up.
 	beforeSwap atomic.Pointer[func(refstore.Txn)]
 }
@@ -116,6 +120,13 @@ func (w *world) isDown(key refstore.Key) bool {
 	return isDown
 }
 
+func (w *world) outage() error {
+	if w.areOnlyLate.Load() {
+		return fmt.Errorf("%w: %w", admit.ErrOverloaded, refstore.ErrUnavailable)
+	}
+	return refstore.ErrUnavailable
+}
+
 func refKey(branch string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: testRepo, Name: heads + branch}
 }
@@ -124,7 +135,7 @@ func (w *world) Read(ctx context.Context, queries ...refstore.Query) []refstore.
 	results := w.Memory.Read(ctx, queries...)
 	for i, q := range queries {
 		if w.isDown(q.Key) {
-			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+			results[i] = refstore.Result{Err: w.outage()}
 		} else if q.Key.Kind == refstore.KindRef && w.refsLag.Load() {
 			results[i].Watermark.Rows = 1
 		}
@@ -137,7 +148,7 @@ func (w *world) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, e
 		(*hook)(txn)
 	}
 	if w.isDown(txn.Steps[0].Key) {
-		return 0, refstore.ErrUnavailable
+		return 0, w.outage()
 	}
 	return w.Memory.Swap(ctx, txn)
 }
@@ -145,7 +156,8 @@ func (w *world) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, e
 func (w *world) Merge(ctx context.Context, merges ...refstore.Merge) []refstore.Merged {
 	results := make([]refstore.Merged, len(merges))
 	for i, m := range merges {
-		if results[i].Err = refstore.ErrUnavailable; !w.isDown(m.Family) {
+		refused := w.refusesMerges.Load()
+		if results[i].Err = w.outage(); !w.isDown(m.Family) && (refused == nil || *refused != m.Family) {
 			results[i] = w.Memory.Merge(ctx, m)[0]
 		}
 	}
