@@ -3,7 +3,6 @@ package rules
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,6 +67,8 @@ type judgement struct {
 	found []Violation
 	// at is the commit or other object that is being judged.
 	at Added
+	// replaced is what that commit takes out of its parents' trees.
+	replaced replaced
 }
 
 // Judge returns the first violation of each rule, and stops at the first of a rule that is enforced. It leaves the
@@ -90,6 +91,7 @@ func (s Set) Judge(ctx context.Context, u *Update) ([]Violation, error) {
 
 func (j *judgement) all(ctx context.Context) error {
 	for _, j.at = range j.Added {
+		j.replaced = replaced{}
 		if err := j.object(ctx); err != nil {
 			return err
 		}
@@ -216,6 +218,7 @@ func (j *judgement) files(ctx context.Context, changes []change) error {
 			had[id] = true
 		}
 	}
+	j.replaced.blobs = had
 	for i := range changes {
 		if c := &changes[i]; c.isBlob() && !had[c.id] {
 			if err := j.file(ctx, c); err != nil {
@@ -280,58 +283,6 @@ func ShowSize(bytes int64) string {
 		}
 	}
 	return humanize.Comma(bytes) + " bytes"
-}
-
-// newSecret describes the first secret in a file that none of its earlier versions had.
-func (j *judgement) newSecret(ctx context.Context, c *change) (fault string, _ error) {
-	data, err := j.Objects.Hold(ctx, c.id)
-	if err != nil {
-		return "", err
-	}
-	defer budget.Release(ctx, len(data))
-	var old map[[sha256.Size]byte]bool
-	for from := 0; ; {
-		found, err := findSecret(ctx, data, from)
-		if err == nil && found.name != "" && old == nil {
-			old, err = j.secretsOf(ctx, c.before)
-		}
-		if err != nil || found.name == "" {
-			return "", err
-		}
-		if !old[sha256.Sum256(found.text)] {
-			line := 1 + bytes.Count(data[:found.at], []byte("\n"))
-			return fmt.Sprintf("has %s at line %d of %q; take it out%s", found.name, line, shown(c.path), rewrite), nil
-		}
-		from = found.at + 1
-	}
-}
-
-// secretsOf returns all the secrets in some blobs, by their hashes.
-func (j *judgement) secretsOf(ctx context.Context, blobs []object.ID) (map[[sha256.Size]byte]bool, error) {
-	all := map[[sha256.Size]byte]bool{}
-	for _, id := range blobs {
-		if id.IsZero() {
-			continue
-		}
-		if size, err := j.Objects.Size(ctx, id); err != nil {
-			return nil, err
-		} else if size > maxScannedBytes {
-			continue
-		}
-		data, err := j.Objects.Hold(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		found, err := findSecret(ctx, data, 0)
-		for ; found.name != ""; found, err = findSecret(ctx, data, found.at+1) {
-			all[sha256.Sum256(found.text)] = true
-		}
-		budget.Release(ctx, len(data))
-		if err != nil {
-			return nil, err
-		}
-	}
-	return all, nil
 }
 
 // JudgeUpload returns the violations by a file that is sent to Git LFS. That belongs to no ref, so only the rules for the whole

@@ -15,26 +15,35 @@ import (
 type format struct {
 	name string
 	// starts has the ways in which it may begin, each of three bytes or more, and rest is the pattern for what follows.
+	// If that has a group, the secret ends where the group does.
 	starts, rest string
 }
 
 const (
 	alnum = `[A-Za-z0-9]`
 	word  = `[A-Za-z0-9_-]`
-	// pemGap is what may lie between a key's first line and its body, in a file of its own or in a program's string.
-	pemGap = `(?:[\s"'+,#*/>]|\\+[rn]?|[A-Z][A-Za-z-]+: [^\n\\]*)*`
+	jwt   = `eyJ` + word + `{8,}\.` + word + `{20,}`
+
+	privateKey = "a private key"
+	// inKey is any text short of the five dashes that end a key.
+	inKey = `(?:[^-]|-{1,4}[^-])`
+	// keyBegins is a key's headers, whatever a program's strings put between its lines, and the first of those lines.
+	keyBegins = `(?:\s*[A-Z][A-Za-z-]+: [^\n\\]*)*` + inKey + `{0,200}?` + keyLine
+	keyLine   = alnum + `[A-Za-z0-9+/]{38,}` + alnum
 )
 
 var formats = []format{
-	{"a private key", "-----BEGIN", `(?: [A-Z0-9]+){0,2} PRIVATE KEY(?: BLOCK)?-----` + pemGap + `[A-Za-z0-9][A-Za-z0-9+/]{31}[^-]*`},
-	{"a Coppice token", "cop_", `[A-Z2-7]{26}\b|eyJ` + word + `{8,}\.` + word + `{20,}`},
+	{privateKey, "-----BEGIN", `(?: [A-Z0-9]+){0,2} PRIVATE KEY(?: BLOCK)?-----` + keyBegins + inKey + `*`},
+	{privateKey, "Private-Lines:", ` [0-9]+` + keyBegins + `(?s:.*?)(?:Private-MAC|$)`}, // PuTTY's
+	{"a Coppice token", "cop_", `[A-Z2-7]{26,}|` + jwt},
 	{"an age identity", "AGE-SECRET-KEY-1", `[A-Z0-9]{58}\b`},
 	{"an AWS access key", "AKIA", `[A-Z0-9]{16}\b`},
 	{"an AWS access key", "ASIA", `[A-Z2-7]{16}\b`},
 	{"an Azure storage key", "AccountKey=", `[A-Za-z0-9+/]{86}==`},
-	{"a Google API key", "AIza", word + `{35}(?:$|[^A-Za-z0-9_+/-])`},
+	{"a Google API key", "AIza", `(` + word + `{35})(?:$|[^A-Za-z0-9_+/-])`},
 	{"a Google OAuth secret", "GOCSPX-", word + `{28}`},
 	{"a GitHub token", "ghp_ gho_ ghu_ ghs_ ghr_", alnum + `{36,}`},
+	{"a GitHub token", "ghs_", `[0-9]+_` + jwt},
 	{"a GitHub token", "github_pat_", `\w{82}`},
 	{"a GitLab token", "glpat- gldt- glrt- glptt-", word + `{20,}`},
 	{"a Slack token", "xoxa- xoxb- xoxp- xoxr- xoxs- xapp-1-", `[A-Z0-9]{8,}-[A-Za-z0-9-]{20,}`},
@@ -107,30 +116,55 @@ func findSecret(ctx context.Context, data []byte, from int) (secret, error) {
 		}
 		for _, start := range s.starts[trigram] {
 			at := from + i - 2
-			if !bytes.HasPrefix(data[at:], start.text) || !beginsWord(data, at) {
+			if !bytes.HasPrefix(data[at:], start.text) || start.isChance(data[:at]) {
 				continue
 			}
 			if err := budget.Work(ctx, maxSecretBytes); err != nil {
 				return secret{}, err
 			}
 			after := data[at+len(start.text):]
-			if rest := start.rest.Find(after[:min(len(after), maxSecretBytes)]); rest != nil && !isPlaceholder(rest) {
-				return secret{start.name, data[at : at+len(start.text)+len(rest)], at}, nil
+			ends := start.rest.FindSubmatchIndex(after[:min(len(after), maxSecretBytes)])
+			if ends == nil {
+				continue
+			}
+			found := secret{start.name, data[at : at+len(start.text)+ends[len(ends)-1]], at}
+			if !isPlaceholder(bytes.TrimPrefix(found.essence(), start.text)) {
+				return found, nil
 			}
 		}
 	}
 	return secret{}, nil
 }
 
-// beginsWord is false in the middle of a name or of base64, where a format's start turns up by chance. It is true after an
-// escape such as \n or %3D.
-func beginsWord(data []byte, at int) bool {
-	if at == 0 || data[at] == '-' {
-		return true
+// escape is what ends in a letter or a digit, but is no part of the word that follows: \n, \u003d, %3D or a terminal's colour.
+const escape = `(?:\\u[[:xdigit:]]{4}|\\x[[:xdigit:]]{2}|\\[a-z0-9]|%[[:xdigit:]]{2}|\[[0-9;]*m)`
+
+var (
+	escapes    = regexp.MustCompile(escape)
+	escapeEnds = regexp.MustCompile(escape + `$`)
+	keyLines   = regexp.MustCompile(keyLine)
+)
+
+// isChance reports whether a start is short enough to turn up by chance, and stands in the middle of a name or of base64.
+func (s start) isChance(before []byte) bool {
+	const shortBytes, escapeBytes = 4, 24
+	if len(s.text) > shortBytes || s.text[len(s.text)-1] == '_' || len(before) == 0 {
+		return false
 	}
-	b := data[at-1]
+	b := before[len(before)-1]
 	isAlnum := b-'0' < 10 || b|0x20-'a' < 26
-	return !isAlnum || at >= 2 && data[at-2] == '\\' || at >= 3 && data[at-3] == '%'
+	return isAlnum && !escapeEnds.Match(before[max(0, len(before)-escapeBytes):])
+}
+
+// essence is what stays of a secret however it is quoted or indented. That of a key is the beginning of its base64: more than
+// the first line, which all keys of OpenSSH share, and less than all, since indentation moves where the match is cut.
+func (s secret) essence() []byte {
+	const keyBytes = 512
+	if s.name != privateKey {
+		return s.text
+	}
+	lines := bytes.Join(keyLines.FindAll(escapes.ReplaceAll(s.text, []byte("\n")), -1), nil)
+	return lines[:min(len(lines), keyBytes)]
 }
 
 func isPlaceholder(text []byte) bool {
