@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/server/activity"
 	"coppice.dev/coppice/internal/server/api"
 	"coppice.dev/coppice/internal/service/rules"
+	"coppice.dev/coppice/internal/support/typed"
 )
 
 func ruleCommand() *cobra.Command {
@@ -105,11 +105,11 @@ func ruleAddCommand() *cobra.Command {
 
 // readSigners checks the file here, so that a private key which is given by mistake goes nowhere.
 func readSigners(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	if err != nil {
 		return "", err
 	}
-	signers := string(text) + "\n" // An empty file is then one with no key, and not the lack of a rule.
+	signers := text + "\n" // An empty file is then one with no key, and not the lack of a rule.
 	return signers, rules.Check(&cluster.ContentRule{SignedBy: signers})
 }
 

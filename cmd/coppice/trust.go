@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/typed"
 )
 
 func trustCommand() *cobra.Command {
@@ -67,9 +67,9 @@ func claimPatterns(flags []string) (_ map[string]auth.List[cluster.Pattern], err
 }
 
 func readJSON(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
-	if err == nil && !json.Valid(text) {
+	text, err := typed.ReadFile(path)
+	if err == nil && !json.Valid([]byte(text)) {
 		err = fmt.Errorf("%s is not JSON", path)
 	}
-	return text, err
+	return []byte(text), err
 }

@@ -111,7 +111,10 @@ func Check(r *cluster.ContentRule) error {
 	if r.MaxFileBytes < 0 {
 		return errors.New("a file's size cannot be negative")
 	}
-	_, err := compile(r)
+	c, err := compile(r)
+	if err == nil && c.kind == Signatures {
+		return c.signers.pgp.flaw
+	}
 	return err
 }
 

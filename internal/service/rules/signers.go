@@ -6,11 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/ProtonMail/go-crypto/openpgp"
-	pgperrors "github.com/ProtonMail/go-crypto/openpgp/errors"
-	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	"github.com/hiddeco/sshsig"
 	"golang.org/x/crypto/ssh"
 
@@ -20,15 +16,17 @@ import (
 
 const (
 	pgpKeysBegin, pgpKeysEnd = "-----BEGIN PGP PUBLIC KEY BLOCK-----", "-----END PGP PUBLIC KEY BLOCK-----"
-	// signerSkew is how far ahead a signer's clock may be. OpenPGP refuses a signature from the future.
-	signerSkew = time.Hour
+
+	// These follow "commit ID" in a refusal.
+	unknownKey     = "is signed by a key that the rule does not list"
+	wrongSignature = "has a signature that is wrong"
 )
 
 // signers are the keys that may sign commits.
 type signers struct {
 	// ssh has each key in its wire form.
 	ssh map[string]bool
-	pgp openpgp.EntityList
+	pgp keyring
 }
 
 // parseSigners reads armored OpenPGP keys, and the lines of Git's allowed signers or of SSH's public keys. Its errors quote nothing,
@@ -42,9 +40,7 @@ func parseSigners(text string) (*signers, error) {
 		var err error
 		switch line = strings.TrimSpace(line); {
 		case line == pgpKeysEnd:
-			var keys openpgp.EntityList
-			keys, err = openpgp.ReadArmoredKeyRing(strings.NewReader(block.String() + line))
-			s.pgp = append(s.pgp, keys...)
+			err = s.pgp.add(block.String() + line)
 			block.Reset()
 		case line == pgpKeysBegin || block.Len() > 0:
 			block.WriteString(line + "\n")
@@ -55,9 +51,10 @@ func parseSigners(text string) (*signers, error) {
 			return nil, fmt.Errorf("line %d of the signers: %w", number, err)
 		}
 	}
-	if block.Len() > 0 || len(s.ssh)+len(s.pgp) == 0 {
+	if block.Len() > 0 || len(s.ssh)+len(s.pgp.copies) == 0 {
 		return nil, errors.New("the signers have no key, or one that is cut short")
 	}
+	s.pgp.merge()
 	return s, nil
 }
 
@@ -78,31 +75,36 @@ func (s *signers) addSSH(line string) error {
 
 // fault says what is wrong with a commit's signature, or "" if one of the keys made it.
 func (s *signers) fault(id object.ID, commit []byte) string {
-	const unknown, wrong = "is signed by a key that the rule does not list", "has a signature that is wrong or has expired"
 	signed, signature := splitSignature(id, commit)
-	if signature == nil {
+	switch {
+	case signature == nil:
 		return "is not signed"
+	case bytes.HasPrefix(signature, []byte("-----BEGIN SSH SIGNATURE-----")):
+		return s.sshFault(signed, signature)
+	default:
+		return s.pgp.fault(signed, signature, clock.Now())
 	}
-	if bytes.HasPrefix(signature, []byte("-----BEGIN SSH SIGNATURE-----")) {
-		parsed, err := sshsig.Unarmor(signature)
-		switch {
-		case err != nil:
-			return wrong
-		case !s.ssh[string(parsed.PublicKey.Marshal())]:
-			return unknown
-		case sshsig.Verify(bytes.NewReader(signed), parsed, parsed.PublicKey, parsed.HashAlgorithm, "git") != nil:
-			return wrong
-		}
-		return ""
-	}
-	config := &packet.Config{Time: func() time.Time { return clock.Now().Add(signerSkew) }}
-	switch _, err := openpgp.CheckArmoredDetachedSignature(s.pgp, bytes.NewReader(signed), bytes.NewReader(signature), config); {
-	case errors.Is(err, pgperrors.ErrUnknownIssuer):
-		return unknown
+}
+
+func (s *signers) sshFault(signed, signature []byte) string {
+	parsed, err := sshsig.Unarmor(signature)
+	switch {
 	case err != nil:
-		return wrong
+		return wrongSignature
+	case !s.ssh[string(parsed.PublicKey.Marshal())]:
+		return unknownKey
+	case lacksTouch(parsed.Signature):
+		return "is signed by a hardware key that was not touched, and the rule requires a touch"
+	case sshsig.Verify(bytes.NewReader(signed), parsed, parsed.PublicKey, parsed.HashAlgorithm, "git") != nil:
+		return wrongSignature
 	}
 	return ""
+}
+
+// lacksTouch reads the flags that follow a hardware key's signature. Package ssh refuses one without the flag of presence.
+func lacksTouch(signature *ssh.Signature) bool {
+	const userPresent = 1
+	return len(signature.Rest) > 0 && signature.Rest[0]&userPresent == 0
 }
 
 // splitSignature parts a commit from its signature. As in Git, a signature for the other hash function is left out of both.
