@@ -54,10 +54,12 @@ type lineUses struct {
 	reached, carried prefixes
 	// grace is the period by which pins were judged.
 	grace time.Duration
+	// purges is the repository's count of those when the scan began.
+	purges uint32
 }
 
 func newLineUses(grace time.Duration) lineUses {
-	return lineUses{prefixes{}, prefixes{}, prefixes{}, prefixes{}, grace}
+	return lineUses{borrowed: prefixes{}, kept: prefixes{}, reached: prefixes{}, carried: prefixes{}, grace: grace}
 }
 
 func (u lineUses) addLine(r *refdb.Record, expired bool) {
@@ -167,7 +169,9 @@ func (w *Worker) hide(ctx context.Context, r *refdb.Record, u lineUses) (*refdb.
 		} else if err != nil {
 			return nil, err
 		}
-		needs = root.Needs
+		if needs = root.Needs; !narrows {
+			return w.ObjectDB.RefDB.Ease(ctx, r, needs, u.grace, u.purges)
+		}
 	}
 	return w.ObjectDB.RefDB.Hide(ctx, r, needs, u.grace)
 }

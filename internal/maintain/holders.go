@@ -2,6 +2,8 @@ package maintain
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -26,27 +28,31 @@ type Holders struct {
 	Unsure string `json:"unsure,omitempty"`
 }
 
-// Holder is a ref that reaches or carries a commit of the history, or a copy that the merge queue made of one on trunk.
+// Holder is a ref that reaches or carries a commit of the history, a copy that the merge queue made of one, or the original of such a copy.
 type Holder struct {
 	Ref string `json:"ref"`
 	// Former says that it is not the ref as it is now, but what it was before a force-push or a deletion.
 	Former bool `json:"former,omitempty"`
 }
 
-// droppedHistory finds the holders of some lines' history. Whatever reaches any of that reaches one of its oldest commits,
-// so only those are sought on other lines.
+var errHiddenEarlier = errors.New("some of it was hidden before this purge, by an earlier one or by its age, and that part was not sought")
+
+// droppedHistory finds the holders of some lines' history. It says that there are none only after a whole search.
 type droppedHistory struct {
 	reader *objectdb.Reader
-	has    map[object.ID]bool
-	// sought are the oldest commits, and the tips, for which a squash stands.
-	sought []object.ID
+	// has is true of the history's commits, and also lists those from which the merge queue made any of them.
+	has map[object.ID]bool
+	// sought are those to look for by id. Whatever reaches any of the history reaches one of its oldest commits.
+	sought map[object.ID]bool
+	// behind is what every commit of the history reaches, and so holds no copy of one. It is nil until one has been read.
+	behind line.Frontier
 	// from is the first position of each line that has any of the history.
 	from    map[line.ID]line.Position
 	holders Holders
 }
 
 func newDroppedHistory(reader *objectdb.Reader) *droppedHistory {
-	return &droppedHistory{reader: reader, has: map[object.ID]bool{}, from: map[line.ID]line.Position{}, holders: Holders{Refs: []Holder{}}}
+	return &droppedHistory{reader: reader, has: map[object.ID]bool{}, sought: map[object.ID]bool{}, from: map[line.ID]line.Position{}}
 }
 
 // doubt keeps the first failure. None stops the purge, since a secret must go even if a pack is lost.
@@ -77,6 +83,9 @@ func (d *droppedHistory) read(ctx context.Context, ref string, keepsRef bool, pi
 	}
 	done := map[line.ID]line.Position{}
 	for _, pin := range pins {
+		if wasHidden := pin.Tip.IsZero(); wasHidden && pin.Discarded { // It has lost its bases, and perhaps its own packs.
+			d.doubt(errHiddenEarlier)
+		}
 		closure, err := d.reader.Open(pin.Line).Closure(ctx)
 		if d.doubt(err); err != nil {
 			continue
@@ -110,19 +119,36 @@ func (d *droppedHistory) readSpan(ctx context.Context, span objectdb.Span, kept 
 		if isKept {
 			continue
 		}
-		isOldest := !slices.ContainsFunc(root.Parents, func(id object.ID) bool { return d.has[id] })
-		if (isOldest || at == span.Last) && !slices.Contains(d.sought, root.ID) {
-			d.sought = append(d.sought, root.ID)
+		d.add(root)
+		originals, err := originalsOf(ctx, root)
+		d.doubt(err)
+		for _, id := range originals {
+			if !d.has[id] {
+				d.has[id], d.sought[id] = false, true
+			}
 		}
-		d.has[root.ID] = true
-		d.mark(root.Mark())
 	}
 	return nil
 }
 
-// findCopies marks the other lines that hold the history, and the copies that the merge queue has made of it on trunk.
-func (d *droppedHistory) findCopies(ctx context.Context) {
-	for ids := range slices.Chunk(d.sought, idsPerSearch) {
+func (d *droppedHistory) add(root objectdb.Root) {
+	d.mark(root.Mark())
+	d.has[root.ID] = true
+	if slices.ContainsFunc(root.Parents, func(id object.ID) bool { return d.has[id] }) {
+		return
+	}
+	d.sought[root.ID] = true
+	if d.behind == nil {
+		d.behind = append(line.Frontier{}, root.Covers...)
+	}
+	for i, m := range d.behind {
+		d.behind[i].Position = min(m.Position, root.Covers.At(m.Line))
+	}
+}
+
+// findOnOtherLines marks the lines that have one of the sought commits itself.
+func (d *droppedHistory) findOnOtherLines(ctx context.Context) {
+	for ids := range slices.Chunk(slices.SortedFunc(maps.Keys(d.sought), object.ID.Compare), idsPerSearch) {
 		d.doubt(d.reader.Locate(ctx, objectdb.Search{
 			IDs: ids, Lacks: func(object.ID) bool { return true },
 			Try: func(ctx context.Context, records []*refdb.Record) error {
@@ -137,18 +163,11 @@ func (d *droppedHistory) findCopies(ctx context.Context) {
 
 func (d *droppedHistory) findOn(ctx context.Context, r *refdb.Record, ids []object.ID) error {
 	closure, err := d.reader.SoundClosure(ctx, r)
-	var trunk objectdb.Root
-	if err == nil && r.Exists() && r.Ref() == d.reader.Repo.Trunk {
-		trunk, err = d.reader.TipRoot(ctx, r)
-	}
 	for _, span := range closure {
 		for i := 0; i < len(ids) && err == nil; i++ {
 			var root objectdb.Root
 			var found bool
-			if root, found, err = (objectdb.Scope{span}).FindRoot(ctx, ids[i]); !found && err == nil && trunk.Line != nil {
-				root, found, err = span.FindLanded(ctx, ids[i], trunk)
-			}
-			if found {
+			if root, found, err = (objectdb.Scope{span}).FindRoot(ctx, ids[i]); found {
 				d.mark(root.Mark())
 			}
 		}
@@ -156,15 +175,17 @@ func (d *droppedHistory) findOn(ctx context.Context, r *refdb.Record, ids []obje
 	return err
 }
 
-// note names a record's ref if its line has some of the history. An expired pin counts only for its own line, since it keeps no base.
-func (d *droppedHistory) note(r *refdb.Record, expired bool) {
-	holds := slices.ContainsFunc(r.Line.Needs(), func(m line.Mark) bool {
+// isHeldBy reports whether a record's line has some of the history. An expired pin counts only for its own line, since it keeps no base.
+func (d *droppedHistory) isHeldBy(r *refdb.Record, expired bool) bool {
+	return slices.ContainsFunc(r.Line.Needs(), func(m line.Mark) bool {
 		first, marked := d.from[m.Line]
 		return marked && m.Position >= first && (!expired || m.Line == r.Line.ID)
 	})
+}
+
+func (d *droppedHistory) name(r *refdb.Record) {
 	holder, all := Holder{Ref: r.Ref(), Former: !r.Exists()}, &d.holders
 	switch {
-	case !holds:
 	case r.Exists() && r.Ref() == d.reader.Repo.Trunk:
 		all.Refs = slices.Insert(all.Refs, 0, holder)
 	case len(all.Refs) >= maxHolders:

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -19,8 +20,12 @@ import (
 // its own time (cut.go). So a purge keeps no state and deletes nothing: the packs go as any others do, by the fence (I5).
 // If it is cut short, the workers finish it.
 
-// maxHideAttempts bounds how often a pin is read again, while workers change it.
-const maxHideAttempts = 8
+const (
+	// maxHideAttempts bounds how often a pin is read again, while workers change it.
+	maxHideAttempts = 8
+	// A purge drops its ref's pins in the first of maxPasses, and up to maxLitter of the queue's in each other. It names any more (I7).
+	maxPasses, maxLitter = 4, 4096
+)
 
 // ErrNothingToPurge says that a ref has left no line, or none that is still kept.
 var ErrNothingToPurge = errors.New("nothing to purge")
@@ -39,35 +44,75 @@ type RefPurge struct {
 
 // Run hides the history, stops the writers that have seen it, and only then looks for the refs that hold it.
 // So every ref that has taken any of it from the purged lines is named.
+//
+// What the merge queue has deleted of its own is purged in the same way, if it holds the history. There may be thousands of those.
 func (p RefPurge) Run(ctx context.Context) (Holders, error) {
-	db := p.Store.RefDB
 	pins, err := p.pins(ctx)
 	if err != nil {
 		return Holders{}, err
 	}
 	dropped := newDroppedHistory(p.Store.NewReader(p.Repo))
 	dropped.read(ctx, p.Ref, p.KeepsRef, pins) // Their packs may go as soon as their grace has ended.
-	for _, pin := range pins {
-		if err := db.EndGrace(ctx, p.Repo.ID, pin.Line.Name); err != nil && !errors.Is(err, refdb.ErrNoLine) {
+	purged := map[line.Name]bool{}
+	for pass := 1; ; pass++ {
+		lines := linesOf(pins)
+		if err := p.drop(ctx, pins, lines); err != nil {
 			return Holders{}, err
 		}
+		for _, name := range lines {
+			purged[name] = true
+		}
+		if pins, err = p.findHolders(ctx, dropped, purged); err != nil || len(pins) == 0 || pass == maxPasses {
+			return dropped.holders, err
+		}
 	}
-	lines := linesOf(pins)
+}
+
+// drop ends the grace of some pins, hides what nothing keeps of some lines, and fences all who have seen more of those.
+func (p RefPurge) drop(ctx context.Context, pins []*refdb.Record, lines []line.Name) error {
+	db, keys := p.Store.RefDB, []refstore.Key{{Kind: refstore.KindRef, Repo: p.Repo.ID, Name: p.Ref}}
+	for _, pin := range pins {
+		if err := db.EndGrace(ctx, p.Repo.ID, pin.Line.Name); err != nil && !errors.Is(err, refdb.ErrNoLine) {
+			return err
+		}
+		if pin.NeedsCopy() {
+			keys = append(keys, pin.Key)
+		}
+	}
 	if err := p.hide(ctx, lines); err != nil {
-		return Holders{}, err
+		return err
 	}
 	db.AwaitCopies(ctx)
-	if err := cmp.Or(p.RestartPushes(ctx), db.FenceBorrowers(ctx)); err != nil {
-		return Holders{}, err
+	if err := cmp.Or(db.RenewCopies(ctx, keys, refstore.Fence{}), p.RestartPushes(ctx), db.FenceBorrowers(ctx)); err != nil {
+		return err
 	}
-	dropped.findCopies(ctx)
-	err = p.scan(ctx, func(r *refdb.Record) {
-		// What is left of those lines is there for borrowers, which are named in their own right.
-		if expired := p.hasExpired(r); !expired || !slices.Contains(lines, r.Line.Name) {
-			dropped.note(r, expired)
+	return p.hide(ctx, lines) // Until the fence, a worker could ease a mark for a borrower that it had seen before the purge.
+}
+
+// findHolders names the holders afresh, and returns those that are the queue's litter.
+func (p RefPurge) findHolders(ctx context.Context, dropped *droppedHistory, purged map[line.Name]bool) (litter []*refdb.Record, _ error) {
+	search := &copySearch{droppedHistory: dropped}
+	if err := p.scan(ctx, search.add); err != nil {
+		return nil, err
+	}
+	search.run(ctx)
+	dropped.findOnOtherLines(ctx)
+	dropped.holders.Refs, dropped.holders.More = []Holder{}, false
+	err := p.scan(ctx, func(r *refdb.Record) {
+		// What is left of the purged lines is there for borrowers, which are named in their own right.
+		expired := p.hasExpired(r)
+		if expired && purged[r.Line.Name] || !dropped.isHeldBy(r, expired) {
+			return
+		}
+		dropped.name(r)
+		if !r.Exists() && cluster.MadeByQueue(r.Ref()) && len(litter) < maxLitter {
+			litter = append(litter, r)
 		}
 	})
-	return dropped.holders, err
+	// While its branch has the history, so has nearly all that a queue makes, and its authors' undo would go to no purpose.
+	return slices.DeleteFunc(litter, func(r *refdb.Record) bool {
+		return slices.Contains(dropped.holders.Refs, Holder{Ref: mergequeue.BranchOf(r.Ref())})
+	}), err
 }
 
 // linesOf returns the lines of some pins, the private ones first, and then their bases, which only they may have kept.
@@ -133,7 +178,7 @@ func (p RefPurge) hide(ctx context.Context, lines []line.Name) (err error) {
 		if r.Line.Shared() {
 			err = findBorrowers()
 		}
-		if _, due := uses.keeps(r); due && err == nil {
+		if upTo, due := uses.keeps(r); due && upTo <= r.Line.Visible() && err == nil { // Only workers ease a mark.
 			_, err = w.hide(ctx, r, uses)
 		}
 		return err

@@ -15,7 +15,17 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
+// purge must be sure of its answer.
 func (w *world) purge(ref string, keepsRef bool) Holders {
+	w.t.Helper()
+	holders := w.tryPurge(ref, keepsRef)
+	if holders.Unsure != "" {
+		w.t.Fatal(holders.Unsure)
+	}
+	return holders
+}
+
+func (w *world) tryPurge(ref string, keepsRef bool) Holders {
 	w.t.Helper()
 	if !keepsRef && !w.tips[ref].IsZero() {
 		w.remove(ref)
@@ -24,8 +34,8 @@ func (w *world) purge(ref string, keepsRef bool) Holders {
 		Store: w.Store, Catalog: w, Repo: w.Repo, Ref: ref, KeepsRef: keepsRef,
 		RestartPushes: func(context.Context) error { return nil },
 	}.Run(w.t.Context())
-	if err != nil && !errors.Is(err, ErrNothingToPurge) || holders.Unsure != "" {
-		w.t.Fatal(err, holders.Unsure)
+	if err != nil && !errors.Is(err, ErrNothingToPurge) {
+		w.t.Fatal(err)
 	}
 	return holders
 }
@@ -84,11 +94,16 @@ func TestAPurgeNamesEveryHolderAndHarmsNoOther(t *testing.T) {
 					}
 				}
 				w.expectSound()
+				purged := map[string]bool{}
 				for _, holder := range holders {
 					if holder.Ref == trunk {
 						t.Fatal("trunk was named, and has none of it")
 					}
-					w.purge(holder.Ref, holder.Former)
+					// A ref may be named both as it is and as it was, and its second purge is then a repeat.
+					if unsure := w.tryPurge(holder.Ref, holder.Former).Unsure; unsure != "" && (!purged[holder.Ref] || unsure != errHiddenEarlier.Error()) {
+						t.Errorf("the purge of %v is unsure: %s", holder, unsure)
+					}
+					purged[holder.Ref] = true
 				}
 				if i := slices.IndexFunc(own, w.isStored); i >= 0 {
 					t.Errorf("%s is still given out, after purges of %v", own[i], holders)
@@ -137,4 +152,81 @@ func TestADeltaCannotDrawAPurgedFileOutOfACache(t *testing.T) {
 			t.Error("a delta against the purged file was taken")
 		}
 	})
+}
+
+func TestARepeatedPurgeDoesNotSayThatNoRefHoldsWhatItHasHidden(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.SetGrace(grace)
+		const twin, leak = "refs/heads/twin", "refs/heads/leak"
+		secret := w.grow(twin, 1)
+		w.share(twin)
+		w.Push(leak, secret, nil)
+		w.tips[leak] = secret
+		for try := range 2 {
+			if holders := w.tryPurge(leak, false); !slices.Contains(holders.Refs, Holder{Ref: twin}) && (try == 0 || holders.Unsure == "") {
+				t.Errorf("purge %d answered %+v", try, holders)
+			}
+		}
+	})
+}
+
+func TestAPurgeThatCannotReadEveryBranchIsUnsure(t *testing.T) {
+	defer func(most int) { maxCommitsSearched = most }(maxCommitsSearched)
+	maxCommitsSearched = 2
+	for ref, want := range map[string]error{trunk: errLongTrunk, "refs/heads/other": errManyLines} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.SetGrace(grace)
+			w.grow(trunk, 5) // What the history rests on is not read.
+			w.commit("refs/heads/sure", w.tips[trunk])
+			w.purge("refs/heads/sure", false)
+			w.commit("refs/heads/leak", w.tips[trunk])
+			w.grow(ref, 3)
+			if holders := w.tryPurge("refs/heads/leak", false); holders.Unsure != want.Error() {
+				t.Errorf("with a long %s, the purge answered %+v", ref, holders)
+			}
+		})
+	}
+}
+
+// The round has seen the borrower before its purge, and the lender after that.
+func TestAScanThatSpansAPurgeShowsNothingAgain(t *testing.T) {
+	for _, early := range []bool{true, false} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.SetGrace(grace)
+			const lender, borrower = "refs/heads/leak", "refs/heads/topic"
+			ctx, secret := t.Context(), w.grow(lender, 1)
+			w.share(lender)
+			w.commit(borrower, secret)
+			name := w.Record(lender).Line.Name
+			w.purge(lender, false)
+			worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store})
+			stale, err := (&retirement{Worker: worker}).scan(ctx)
+			if err != nil {
+				t.Fatal(err)
+			}
+			mark := func() {
+				pin, err := w.Store.RefDB.Line(ctx, w.Repo.ID, name)
+				if err == nil {
+					_, err = worker.hide(ctx, pin, stale.lines[w.Repo.ID])
+				}
+				if (err == nil) != early {
+					t.Errorf("the worker's mark ended with %v", err)
+				}
+			}
+			w.remove(borrower)
+			_, err = RefPurge{Store: w.Store, Catalog: w, Repo: w.Repo, Ref: borrower, RestartPushes: func(context.Context) error {
+				if early {
+					mark()
+				}
+				w.Repo.Purges++
+				return nil
+			}}.Run(ctx)
+			if !early {
+				mark()
+			}
+			if err != nil || w.isStored(secret) {
+				t.Errorf("the secret is given out, or the purge failed: %v", err)
+			}
+		})
+	}
 }

@@ -117,6 +117,12 @@ func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 		}
 		return nil
 	})
+	for id, lines := range u.lines {
+		if repo := state.RepoByID(id); repo != nil {
+			lines.purges = repo.Purges
+			u.lines[id] = lines
+		}
+	}
 	return u, err
 }
 

@@ -2,6 +2,7 @@ package refdb_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -37,5 +38,37 @@ func TestCallersThatComeTogetherDoNotGoByAnOldCopy(t *testing.T) {
 			})
 		}
 		callers.Wait()
+	})
+}
+
+// severed is a store whose reads fail once it is cut.
+type severed struct {
+	refstore.Store
+	cut bool
+}
+
+func (s *severed) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if s.cut {
+		return slices.Repeat([]refstore.Result{{Err: refstore.ErrUnavailable}}, len(queries))
+	}
+	return s.Store.Read(ctx, queries...)
+}
+
+func TestACopyFromBeforeAPurgeDoesNotServeInAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := pushtest.NewCluster(t)
+		c.SetGrace(time.Hour)
+		must(t, move(c, pushtest.Trunk, 1))
+		store := &severed{Store: c.Refs}
+		db := c.Gateway(store, c.Packs).Store.RefDB
+		for _, store.cut = range []bool{false, true} {
+			_, err := db.RecentTrunk(t.Context(), c.Repo)
+			must(t, err)
+			time.Sleep(10 * time.Second)
+		}
+		c.Repo.Purges++
+		if _, err := db.RecentTrunk(t.Context(), c.Repo); err == nil {
+			t.Error("the copy still serves")
+		}
 	})
 }

@@ -74,6 +74,23 @@ func (db *DB) Hide(ctx context.Context, r *Record, needs line.Frontier, grace ti
 	if err != nil {
 		return nil, err
 	}
+	return db.mark(ctx, r, needs, relies)
+}
+
+// Ease is Hide for a mark that is to show more than it does. The caller gives the repository's count of purges from before it found the
+// borrower, since a later purge may have taken that away. A purge raises the policy watermark, which stops one who has not heard of it.
+func (db *DB) Ease(ctx context.Context, r *Record, needs line.Frontier, grace time.Duration, purges uint32) (*Record, error) {
+	relies, err := db.relyOnGrace(grace)
+	if err != nil {
+		return nil, err
+	}
+	if db.purges(r.Key.Repo) != purges {
+		return nil, ErrOutdated
+	}
+	return db.mark(ctx, r, needs, relies)
+}
+
+func (db *DB) mark(ctx context.Context, r *Record, needs line.Frontier, relies refstore.Fence) (*Record, error) {
 	marked := *r
 	marked.Retiring, marked.Line, marked.Tip, marked.Peeled = true, r.Line.Hide(needs), object.ID{}, object.ID{}
 	return db.replaceRelying(ctx, marked, relies)

@@ -33,6 +33,21 @@ type recent struct {
 	record *Record
 	// checked is when a read of it last ended, well or not. Confirmed is when its shard last gave it, if ever.
 	checked, confirmed time.Time
+	// purges is the repository's count of those when it was kept.
+	purges uint32
+}
+
+func (db *DB) purges(id cluster.RepoID) uint32 {
+	if repo := db.catalog.State().RepoByID(id); repo != nil {
+		return repo.Purges
+	}
+	return 0
+}
+
+// cached returns a copy that may stand in for its record: one whose history neither a recovery nor a purge may have taken away.
+func (db *DB) cached(key refstore.Key) (*recent, bool) {
+	c, ok := db.copies.GetIfPresent(key)
+	return c, ok && !db.void(c.record) && c.purges == db.purges(key.Repo)
 }
 
 // isYoung reports whether the copy need not be read again. A patient reader goes only by what the shard has said.
@@ -62,12 +77,12 @@ func patienceOf(ctx context.Context) time.Duration {
 func (db *DB) remember(r *Record) { db.keep(r, time.Now()) }
 
 func (db *DB) keep(r *Record, confirmed time.Time) {
-	now := time.Now()
+	now, purges := time.Now(), db.purges(r.Key.Repo)
 	db.copies.Compute(r.Key, func(old *recent, found bool) (*recent, otter.ComputeOp) {
 		if db.void(r) || found && !db.void(old.record) && r.Version != refstore.Absent && r.Version < old.record.Version {
 			return old, otter.CancelOp
 		}
-		return &recent{r, now, confirmed}, otter.WriteOp
+		return &recent{r, now, confirmed, purges}, otter.WriteOp
 	})
 }
 
@@ -97,8 +112,8 @@ func (db *DB) RecentBase(ctx context.Context, repo cluster.RepoID, base line.Bas
 // CachedBase returns what RecentBase would, or nil if that would take a call.
 func (db *DB) CachedBase(ctx context.Context, repo cluster.RepoID, base line.Base) *Record {
 	for _, key := range [...]refstore.Key{refKey(repo, base.Ref), pinKey(repo, base.Ref, base.ID)} {
-		c, ok := db.copies.GetIfPresent(key)
-		isYoung := ok && !db.void(c.record) && c.isYoung(patienceOf(ctx))
+		c, ok := db.cached(key)
+		isYoung := ok && c.isYoung(patienceOf(ctx))
 		if isYoung && c.record.has(base.Name) && c.record.Line.Lends(base) {
 			return c.record
 		}
@@ -123,7 +138,7 @@ func (db *DB) recent(
 	var spare recent
 	patience := patienceOf(ctx)
 	for _, key := range keys {
-		if c, ok := db.copies.GetIfPresent(key); ok && !db.void(c.record) && usable(c.record) {
+		if c, ok := db.cached(key); ok && usable(c.record) {
 			if c.isYoung(patience) {
 				return c.record, nil
 			}
