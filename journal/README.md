@@ -55,6 +55,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [queue-head](queue-head.md): Ordering landings against what forbids them.
 - [queue-rounds](queue-rounds.md): What a round of a checked queue may conclude.
 - [squashes-stand-for-their-parts](squashes-stand-for-their-parts.md): How a change is known to have landed beneath a squash.
+- [late-requests](late-requests.md): Why a write says which state it is meant for.
 - [revised-changes](revised-changes.md): How a new version replaces a change that waits.
 - [approvals](approvals.md): Who an approver is, and whose word counts.
 - [held-changes](held-changes.md): Waiting changes that release 0.3 left in doubt.

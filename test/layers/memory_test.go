@@ -10,7 +10,7 @@ import (
 // request that may make it, and why they may.
 var uncharged = map[string][]string{
 	`^json\.(Marshal|Unmarshal|New)\w*$`: {
-		"api.doOnce", "api.Open", "api.ReadEvents", // These are the client's.
+		"api.doOnce", "api.open", "api.ReadEvents", // These are the client's.
 		"api.UnmarshalJSON",                                 // A budget.Decoder calls it.
 		"api.blob", "gateway.serveLFS", "gateway.refuseLFS", // Each encodes one link or one message.
 		"api.write", "api.MarshalJSON", "webhook.encode", "webhook.payload", // Each has one event, or one update of a ref.
@@ -19,7 +19,7 @@ var uncharged = map[string][]string{
 	},
 	`^io\.ReadAll$`: {
 		"api.readBody", "gateway.readBatch", "gateway.readLinks", // They have held the most that they read.
-		"api.Open", "signed.Post", "browse.startArchive", // They read an error, or the target of a link, up to a limit.
+		"api.open", "signed.Post", "browse.startArchive", // They read an error, or the target of a link, up to a limit.
 	},
 	`\.Glance$`: {
 		"objectdb.Object", "objectdb.ObjectWithin", "objectdb.Load", "browse.load", // They have charged for the object.

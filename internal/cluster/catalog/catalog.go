@@ -207,6 +207,12 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 	if _, err := newReplica().apply(head{}, change{Rows: p.Rows}); err != nil {
 		return change{}, err
 	}
+	proviso := provisoOf(ctx, p)
+	if proviso != nil {
+		if err := proviso.check(c.lastWritten(p.Rows)); err != nil {
+			return change{}, err
+		}
+	}
 	p.Stamp = rand.Text()
 	p.By, _ = ctx.Value(authorKey{}).(*auth.Issue)
 	if !p.Edits && p.Adds == "" {
@@ -226,6 +232,9 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 		for _, entry := range entries {
 			entry.record(ctx, err)
 		}
+	}
+	if err == nil && proviso != nil {
+		proviso.met.Store(true)
 	}
 	if err == nil && c.State().Revision < made.Revision {
 		_ = c.origin.sync(ctx) // The change is made, and will arrive here whether or not this fails.

@@ -33,6 +33,7 @@ type replica struct {
 	changed   chan struct{}
 	// advanced is when this node saw the epoch rise.
 	advanced time.Time
+	writes   writes
 }
 
 func newReplica() *replica {
@@ -136,6 +137,7 @@ func (m *replica) apply(from head, c change) (applied bool, err error) {
 		m.advanced = time.Now()
 	}
 	m.head, m.seen = c.head, c.Seen
+	m.writes.note(c)
 	m.state.Store(state)
 	close(m.changed)
 	m.changed = make(chan struct{})

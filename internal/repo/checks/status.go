@@ -21,6 +21,9 @@ import (
 // some rule requires (I7).
 const statusesKept, maxNames = 16, 100
 
+// interruptWithin bounds the time in which a report tells the queues that it has taken a pass back.
+const interruptWithin = 30 * time.Second
+
 // ErrTooManyNames refuses a status of one more name.
 var ErrTooManyNames = fmt.Errorf("this commit has statuses of %d contexts, and can have no more", maxNames)
 
@@ -123,9 +126,39 @@ func MayReport(repo *cluster.Repo, who auth.Identity, name string) error {
 	return nil
 }
 
+// follows returns the reporter's last word among the earlier statuses of its name, or the zero Status.
+func (s Status) follows(earlier []Status) Status {
+	if i := slices.IndexFunc(earlier, func(other Status) bool { return other.By() == s.By() }); i >= 0 {
+		return earlier[i]
+	}
+	return Status{}
+}
+
+// Followed returns for each of some statuses its reporter's last word so far, or the zero Status.
+func Followed(ctx context.Context, db *refdb.DB, repo cluster.RepoID, statuses []Status) (followed []Status, _ error) {
+	keys := make([]refstore.Key, len(statuses))
+	for i, s := range statuses {
+		keys[i] = statusKey(repo, s.Commit, s.Name)
+	}
+	records, err := db.ReadNotes(ctx, keys...)
+	for i, r := range records {
+		earlier, err := decodeStatuses(r)
+		if err != nil {
+			return nil, err
+		}
+		followed = append(followed, statuses[i].follows(earlier))
+	}
+	return followed, err
+}
+
 // Report stores a status, and returns it with its ID and Time. Once it has succeeded, no queue lands anything by a pass that
 // the status takes back.
 func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, permit refdb.Permit) (Status, error) {
+	return ReportIf(ctx, db, repo, s, permit, func(Status) error { return nil })
+}
+
+// ReportIf is Report, but before each try it asks whether the status may follow what is then its reporter's last word.
+func ReportIf(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, permit refdb.Permit, mayFollow func(Status) error) (Status, error) {
 	s.ID, s.Time = rand.Int64N(1<<53), clock.Now().UTC() // JavaScript can hold no larger integer.
 	var retracts bool
 	err := Retry(ctx, func() error {
@@ -142,6 +175,9 @@ func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, per
 				return cmp.Or(err, ErrTooManyNames)
 			}
 		}
+		if err := mayFollow(s.follows(earlier)); err != nil {
+			return err
+		}
 		retracts = s.State != Success && mayHavePassed(earlier)
 		all := trim(append([]Status{s}, earlier...))
 		_, err = db.SwapNotes(ctx, permit, put(records[0].Key, records[0].Version, all))
@@ -150,6 +186,8 @@ func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, per
 	if err != nil || !retracts {
 		return s, err
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), interruptWithin) // The status shows, even if its client has left.
+	defer cancel()
 	if err := interruptAll(ctx, db, repo, s.Name); err != nil {
 		return s, fmt.Errorf("%w: the status is stored, but a queue may not have heard of it: %s", refstore.ErrUnknown, err.Error())
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -39,18 +40,14 @@ func (s *server) approveChange(ctx context.Context, r request) (Change, error) {
 	if err != nil {
 		return Change{}, err
 	}
-	var reporting panics.Group
-	reporting.SetLimit(reportsAtOnce)
+	var statuses []checks.Status
 	for _, commit := range c.Commits {
 		for _, pass := range passes {
-			reporting.Go(func() error {
-				_, err := s.report(ctx, r, commit, pass)
-				return err
-			})
+			statuses = append(statuses, pass.of(r, commit))
 		}
 	}
-	if err := reporting.Wait(); err != nil {
-		return Change{}, unfinished("some of the change's commits may have been approved, and not all; try again: %v", err)
+	if err := s.reportAll(ctx, r, statuses); err != nil {
+		return Change{}, err
 	}
 	if c.InReview {
 		c.InReview = false
@@ -58,6 +55,36 @@ func (s *server) approveChange(ctx context.Context, r request) (Change, error) {
 	}
 	described, err := describeChanges(ctx, r, q, c)
 	return described[0], err
+}
+
+var errSaidSince = errors.New("you have reported on one of them since this began")
+
+// reportAll stores the statuses of one approval. If the request has a premise, none replaces what its reporter has said since.
+func (s *server) reportAll(ctx context.Context, r request, statuses []checks.Status) error {
+	followed, err := checks.Followed(ctx, s.ObjectDB.RefDB, r.Repo.ID, statuses)
+	if err != nil {
+		return err
+	}
+	if err := r.meantFor(stateOfStatuses(followed...)); err != nil {
+		return err
+	}
+	var reporting panics.Group
+	reporting.SetLimit(reportsAtOnce)
+	for i, status := range statuses {
+		reporting.Go(func() error {
+			_, err := s.report(ctx, r, status, func(last checks.Status) error {
+				if r.premise.meant != "" && last.ID != followed[i].ID && last.State != checks.Success {
+					return errSaidSince
+				}
+				return nil
+			})
+			return err
+		})
+	}
+	if err := reporting.Wait(); err != nil {
+		return unfinished("some of the change's commits may have been approved, and not all; try again: %v", err)
+	}
+	return nil
 }
 
 // passes returns what to report of each commit.

@@ -64,8 +64,23 @@ func (c *Client) doOnce(ctx context.Context, method, path string, in, out any) e
 	return nil
 }
 
-// Open is Do for an answer that is a stream. If in is an io.Reader, it is sent as it is.
+// Open is Do for an answer that is a stream. If in is an io.Reader, it is sent as it is, and so only once. Any other write says
+// which state it is meant for (premise.go).
 func (c *Client) Open(ctx context.Context, method, path string, in any) (io.ReadCloser, error) {
+	if _, isStream := in.(io.Reader); isStream || method == http.MethodGet {
+		return c.open(ctx, method, path, "", in)
+	}
+	for premise := noPremise; ; {
+		body, err := c.open(ctx, method, path, premise, in)
+		refusal, refused := errors.AsType[*Error](err)
+		if !refused || refusal.premise == "" || refusal.premise == premise {
+			return body, err
+		}
+		premise = refusal.premise // After the first, each turn of the loop shows that another's write has succeeded.
+	}
+}
+
+func (c *Client) open(ctx context.Context, method, path, premise string, in any) (io.ReadCloser, error) {
 	body, isStream := in.(io.Reader)
 	contentType := "application/octet-stream"
 	if !isStream {
@@ -86,6 +101,9 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	request.Header.Set("Content-Type", contentType)
+	if premise != "" {
+		request.Header.Set(premiseHeader, premise)
+	}
 	response, err := c.send(request)
 	if _, private := errors.AsType[x509.UnknownAuthorityError](err); private {
 		return nil, fmt.Errorf("%w; to trust a private authority, set SSL_CERT_FILE to its certificate", err)
@@ -96,7 +114,7 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 		return response.Body, nil
 	}
 	defer response.Body.Close()
-	refusal := &Error{Status: response.StatusCode}
+	refusal := &Error{Status: response.StatusCode, premise: response.Header.Get(premiseHeader)}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
 	var asGitHub gitHubError
 	switch {

@@ -104,7 +104,7 @@ const eventsType = "text/event-stream"
 func endEvents(w http.ResponseWriter, c *gateway.Call, problem *gateway.Problem) (told bool) {
 	if told = w.Header().Get("Content-Type") == eventsType; told {
 		out := eventWriter{w: w, control: http.NewResponseController(w), begun: true}
-		out.write(eventEnd, Error{problem.Status, problem.Message, c.ID})
+		out.write(eventEnd, Error{Status: problem.Status, Message: problem.Message, RequestID: c.ID})
 	}
 	return told
 }

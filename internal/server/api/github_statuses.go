@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -121,21 +122,40 @@ func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r requ
 	if err := checks.MayReport(r.Repo, r.Who, asked.Context); err != nil {
 		return gateway.Problemf(http.StatusForbidden, "%v", err)
 	}
-	stored, err := s.report(ctx, r, commit.ID, asked)
+	stored, err := s.report(ctx, r, asked.of(r, commit.ID), func(last checks.Status) error { return r.meantFor(stateOfStatuses(last)) })
 	if err == nil {
 		send(w, http.StatusCreated, r.statusesOf(stored)[0])
 	}
 	return err
 }
 
-// report stores a status that the caller may report.
-func (s *server) report(ctx context.Context, r request, commit object.ID, asked NewStatus) (checks.Status, error) {
-	status := checks.Status{Commit: commit, Name: asked.Context, State: asked.State, Description: asked.Description, URL: asked.TargetURL}
-	status = status.From(r.Repo, r.Who)
-	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, statusBytes+status.StoredBytes()); err != nil {
-		return status, err
+// of returns the status as the caller's report of a commit.
+func (s NewStatus) of(r request, commit object.ID) checks.Status {
+	return checks.Status{Commit: commit, Name: s.Context, State: s.State, Description: s.Description, URL: s.TargetURL}.From(r.Repo, r.Who)
+}
+
+// stateOfStatuses is the premise of some reports, given what each follows.
+func stateOfStatuses(followed ...checks.Status) string {
+	var ids []int64
+	for _, s := range followed {
+		if s.State != "" {
+			ids = append(ids, s.ID)
+		}
 	}
-	stored, err := checks.Report(ctx, s.ObjectDB.RefDB, r.Repo, status, s.Gateway.Permit(r.Call))
+	return stateOf(ids...)
+}
+
+// report stores a status that the caller may report. mayFollow is as for checks.ReportIf.
+func (s *server) report(ctx context.Context, r request, status checks.Status, mayFollow func(checks.Status) error) (checks.Status, error) {
+	charge := sync.OnceValue(func() error {
+		return s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, statusBytes+status.StoredBytes())
+	})
+	stored, err := checks.ReportIf(ctx, s.ObjectDB.RefDB, r.Repo, status, s.Gateway.Permit(r.Call), func(last checks.Status) error {
+		if err := mayFollow(last); err != nil {
+			return err
+		}
+		return charge()
+	})
 	if errors.Is(err, checks.ErrTooManyNames) {
 		err = unprocessable("%v", err)
 	}

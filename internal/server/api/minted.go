@@ -80,7 +80,7 @@ func (s *server) revokeToken(ctx context.Context, r request) (Credential, error)
 		return Credential{}, err
 	}
 	if !isMinted {
-		return s.revokeCredential(auth.KindToken)(ctx, r)
+		return s.revokeCredential(auth.KindToken)(s.provided(ctx, r), r)
 	}
 	if err := s.Catalog.RevokeMinted(ctx, revocation, r.Who); err != nil {
 		return Credential{}, refusalAsConflict(err)

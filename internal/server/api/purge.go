@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // Purge is what became of a ref that was purged.
@@ -26,6 +27,9 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 	}
 	keepsRef := r.query("former") == "true"
 	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, purged.Ref)
+	if err == nil {
+		err = s.confirmPurge(ctx, r, current)
+	}
 	if err == nil && current.Exists() && !keepsRef {
 		if purged.Ref == r.Repo.Trunk {
 			return purged, conflict("trunk cannot be purged whole; force-push it to before what must go, and then purge with --former")
@@ -53,4 +57,18 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 		return purged, unfinished("%s may be purged only in part; run the same command again once every shard is up: %v", purged.Ref, err)
 	}
 	return purged, nil
+}
+
+// confirmPurge fails unless the request is meant for all that the ref has now, and has left.
+func (s *server) confirmPurge(ctx context.Context, r request, current *refdb.Record) error {
+	var left []*refdb.Record
+	for pin, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, current.Ref()) {
+		if err != nil {
+			return err
+		}
+		if pin.Kind == refdb.FormerLine {
+			left = append(left, pin)
+		}
+	}
+	return r.refMeantFor(current, left)
 }

@@ -212,11 +212,15 @@ func (s *server) readChange(ctx context.Context, r request) (Change, error) {
 // withdrawChange succeeds only if the change can no longer land. So it is safe to repeat.
 func (s *server) withdrawChange(ctx context.Context, r request) (Change, error) {
 	var q *checks.Queue
+	var isMeant bool
 	by := checks.Status{Reporter: r.Who.Name, Subject: r.Who.Subject}.By()
 	c, err := s.Gateway.Lander.Withdraw(ctx, r.Repo, by, func() (_ *checks.Queue, c *checks.Change, err error) {
 		q, c, err = s.findChange(ctx, r)
 		if err = cmp.Or(s.Gateway.Confirm(ctx, r.Call), err); err == nil && !c.MayWithdraw(r.Who) {
 			err = gateway.Problemf(http.StatusForbidden, "only the credential that pushed a change, or an administrator, may withdraw it")
+		}
+		if err == nil && c.Stage == checks.Waiting && !isMeant {
+			err, isMeant = r.meantFor(stateOf(c.Ref)), true // Each push of a commit has its own Ref.
 		}
 		return q, c, err
 	})

@@ -52,6 +52,9 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 	if err != nil || asked.To == current.Tip {
 		return Update{asked.Ref, current.Tip, current.Tip}, cmp.Or(s.Gateway.Confirm(ctx, r.Call), err)
 	}
+	if err := r.refMeantFor(current, pins); err != nil {
+		return Update{}, err
+	}
 	var deleted *refdb.Record
 	if !current.Exists() && len(pins) > 0 {
 		deleted = pins[0]

@@ -60,8 +60,9 @@ func New(config Config) http.Handler {
 // request is a call whose caller is known to have the route's access.
 type request struct {
 	*gateway.Call
-	http  *http.Request
-	route route
+	http    *http.Request
+	route   route
+	premise *premise
 }
 
 // handler writes an answer, unless it fails before it has begun to.
@@ -72,6 +73,9 @@ type Error struct {
 	Status    int    `json:"status"`
 	Message   string `json:"error"`
 	RequestID string `json:"request_id"`
+
+	// premise is the state that a write met, if it was meant for another.
+	premise string
 }
 
 func (e *Error) Error() string { return e.Message + " (request " + e.RequestID + ")" }
@@ -102,10 +106,15 @@ func (s *server) handle(w http.ResponseWriter, r request) error {
 		if err := s.admitAfresh(r); err != nil {
 			return err
 		}
-		ctx = catalog.OnBehalfOf(ctx, r.Who.Issue())
+		ctx = catalog.Provided(catalog.OnBehalfOf(ctx, r.Who.Issue()), func(int64) error { return r.Awaited() })
 	}
-	r.http = r.http.WithContext(ctx)
-	return r.route.handle(w, r)
+	r.http, r.premise = r.http.WithContext(ctx), &premise{meant: r.http.Header.Get(premiseHeader)}
+	err := r.route.handle(w, r)
+	if err != nil && r.premise.found != "" {
+		w.Header().Set(premiseHeader, r.premise.found)
+		return errOtherPremise
+	}
+	return err
 }
 
 // mayBeForm reports whether a browser may have added a password that it remembers to any site's form. No form can claim to be JSON.
@@ -128,7 +137,7 @@ func (r route) refuse(w http.ResponseWriter, c *gateway.Call, problem *gateway.P
 		refuseAsGitHub(w, status, problem.Message)
 		return
 	}
-	send(w, status, Error{status, problem.Message, c.ID})
+	send(w, status, Error{Status: status, Message: problem.Message, RequestID: c.ID})
 }
 
 // admitAfresh asks the catalog group whether the caller's credential stands, as this node may have missed its revocation.

@@ -107,12 +107,15 @@ func (c *Call) resolve(ctx context.Context) error {
 var errBehind = Problemf(http.StatusServiceUnavailable,
 	"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
 
-// recheckAt is stands by a catalog that has reached a revision, which it returns. It is for writes, so the key
-// counts even after the token's expiry, which whoever has stolen the key chooses.
+// recheckAt is stands by a catalog that has reached a revision, which it returns. It is for writes, so the call must still be
+// Awaited, and the key counts even after the token's expiry, which whoever has stolen the key chooses.
 func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*cluster.State, error) {
 	state, err := g.Catalog.Reach(ctx, revision)
 	if err != nil {
 		return nil, errBehind
+	}
+	if err := c.Awaited(); err != nil {
+		return nil, err
 	}
 	if issue := c.Who.Issue(); issue.HasSigner() {
 		return state, unauthorized(g.Tokens.Confirm(ctx, issue))
@@ -120,7 +123,8 @@ func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*clus
 	return state, c.stands() // Credentials are never older than a state that was read before them.
 }
 
-// Permit is for a call's writes that are no push. They fail once its credential is revoked, or its repository deleted or renamed.
+// Permit is for a call's writes that are no push. They fail once its client has left, its credential is revoked, or its
+// repository is deleted or renamed.
 func (g *Gateway) Permit(c *Call) refdb.Permit {
 	return g.pushRequest(c, change{}).Permit
 }

@@ -46,6 +46,8 @@ type Call struct {
 	proof     Proof
 	limits    *budget.Limits
 	bodyBytes int64
+	// conn is the client's connection, or nil if the transport has none to show.
+	conn net.Conn
 	// hangUp drops the client's connection. It is nil over HTTP.
 	hangUp func()
 
@@ -108,9 +110,11 @@ func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
 	return problem
 }
 
-// isChallenged reports whether a refusal only asks Git for its token. Stock Git opens every command without one.
+// isChallenged reports whether a refusal only asks a client to say more: Git for its token, since stock Git opens every command
+// without one, or a client of the API for the state that its write is meant for.
 func (c *Call) isChallenged(problem *Problem) bool {
-	return problem == errNoToken && (c.op == opAdvertiseFetch || c.op == opAdvertisePush)
+	isOpening := c.op == opAdvertiseFetch || c.op == opAdvertisePush
+	return problem == errNoToken && isOpening || problem.Status == http.StatusPreconditionFailed
 }
 
 // Actor names the caller in the audit log.

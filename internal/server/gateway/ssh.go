@@ -170,7 +170,7 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 			}
 			sessions++
 			s.connections.Go(func() {
-				s.serveSession(ctx, conn, backlog, offer, hangUp)
+				s.serveSession(ctx, raw, conn, backlog, offer, hangUp)
 				ended <- struct{}{}
 			})
 		case <-ended:

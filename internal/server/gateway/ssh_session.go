@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"net"
 	"strings"
 	"time"
 
@@ -26,6 +27,7 @@ type session struct {
 	out                *pacedWriter
 	// keepAlive keeps a read from timing out while the client is alive.
 	keepAlive sshKeepAlive
+	socket    net.Conn
 	hangUp    func()
 
 	service, repo string
@@ -34,7 +36,7 @@ type session struct {
 	failed bool
 }
 
-func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, backlog *backlog, offer ssh.NewChannel, hangUp func()) {
+func (s *SSHServer) serveSession(ctx context.Context, socket net.Conn, conn *ssh.ServerConn, backlog *backlog, offer ssh.NewChannel, hangUp func()) {
 	defer panics.Catch(nil)
 	reader := backlog.begin()
 	defer backlog.end(reader)
@@ -46,7 +48,7 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 	defer closeChannel(channel, requests, hangUp)
 	in := &pacedReader{allowance: sshAllowance(hangUp), r: reader}
 	c := &session{
-		Gateway: s.gateway, who: identityOf(conn), hangUp: hangUp,
+		Gateway: s.gateway, who: identityOf(conn), socket: socket, hangUp: hangUp,
 		from: conn.RemoteAddr().String(), forwardedFor: backlog.client,
 		in:  bufio.NewReader(in),
 		out: &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
@@ -180,7 +182,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	defer x.close()
 	x.noteProxy(c.forwardedFor)
 	x.hangUp, c.out.trace, c.keepAlive.allowance.trace = c.hangUp, &x.trace, &x.trace
-	x.Who, x.in, x.out.client = c.who, c.in, c.out
+	x.Who, x.conn, x.in, x.out.client = c.who, c.socket, c.in, c.out
 	_, access := route{service: c.service}.op()
 	problem := c.serveExchange(ctx, x, func() error {
 		if err := x.Recheck(); err != nil {

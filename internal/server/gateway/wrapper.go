@@ -45,6 +45,9 @@ const (
 // leaves, and the transport calls releaseMemory once all of it has.
 func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work func(context.Context) error) *Problem {
 	ctx = c.trace.Start(ctx, c.start)
+	if c.conn == nil {
+		c.conn = connOf(ctx)
+	}
 	err := panics.Guard(func() error {
 		if err := identify(); err != nil {
 			return err
@@ -119,6 +122,17 @@ func (c *Call) abandoned(ctx context.Context) error {
 		return context.Canceled
 	}
 	return c.revoked()
+}
+
+// Awaited fails once the client has closed its connection, even if this node has yet to read as far as that.
+//
+// A write asks after it has read what it will replace, and then swaps on what it read. Whatever the user does after leaving
+// changes that, so a node that is paused anywhere, for any time, cannot undo it.
+func (c *Call) Awaited() error {
+	if hasHungUp(c.conn) {
+		return context.Canceled
+	}
+	return nil
 }
 
 // revoked is stands, but passes a credential that cannot be judged just now.

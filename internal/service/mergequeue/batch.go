@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
@@ -25,6 +26,7 @@ type batch struct {
 	// ref is the branch, or a candidate for it, and start is its tip. That is empty for a new trunk.
 	ref   string
 	start objectdb.Root
+	line  line.ID
 
 	tip object.ID
 	// commits are those that the batch adds to the branch.
@@ -184,7 +186,7 @@ func (l *Lander) openBatchAt(ctx context.Context, reader *objectdb.Reader, recor
 	if b.start, err = reader.TipRoot(ctx, record); err != nil {
 		return nil, err
 	}
-	b.tip = record.Tip
+	b.tip, b.line = record.Tip, record.Line.ID
 	b.stored, err = reader.Open(record.Line).Within(ctx, record.Line.Needs())
 	return b, err
 }

@@ -117,7 +117,8 @@ func (t *tending) load(ctx context.Context, e *entry, onto string) (c *change, e
 		repo: t.repo, ref: e.Branch, tip: e.Commit, style: Style(e.Style), onto: e.Onto, only: e.Commits, checked: true,
 		pusher: e.Pusher, user: e.User, caller: admit.Caller{Credential: e.Credential.ID, User: e.User},
 	}
-	c.commits, c.pack, err = t.config.Pusher.Extract(ctx, queueRequest(t.repo, protocol.Update{Ref: onto, New: e.Commit}, e.Ref))
+	extracted, err := t.config.Pusher.Extract(ctx, queueRequest(t.repo, protocol.Update{Ref: onto, New: e.Commit}, e.Ref))
+	c.commits, c.pack = extracted.Commits, extracted.Pack
 	if push.ReasonOf(err) == push.Incomplete {
 		if kept, unread := t.queue.DB.Read(ctx, t.repo.ID, e.Ref); unread == nil && !kept.Exists() {
 			err = errNotKept

@@ -56,6 +56,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/rules"
@@ -174,9 +175,10 @@ func (l *Lander) Land(ctx context.Context, req push.Request, terms Terms, checke
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
 		defer cancel()
 		if c.checked = len(c.repo.RuleFor(target).Checks) > 0; c.checked {
+			c.line = line.ID{} // Its record orders it, and the queue's head tells of force-pushes.
 			result = l.admit(ctx, req, terms, c)
 		} else {
-			result = l.send(ctx, c)
+			result = l.send(ctx, req, c)
 		}
 	}
 	result.Ref = target
@@ -204,7 +206,9 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 	}
 	c.passed = rules.Binding(req.Repo, c.ref, c.pusher).Passed()
 	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
-	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxSentCommits {
+	extracted, err := l.config.Pusher.Extract(ctx, req)
+	c.commits, c.pack, c.line = extracted.Commits, extracted.Pack, extracted.Line
+	if err == nil && len(c.commits) > maxSentCommits {
 		err = &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
 			"the merge queue takes up to %d commits at a time, and this is %d; if most have landed, rebase the rest onto %s",
 			maxCommits, len(c.commits), c.ref)}
@@ -254,6 +258,9 @@ type change struct {
 	tip    object.ID
 	// onto, unless it is zero, is the only tip of the branch on which the change may land.
 	onto object.ID
+	// line, unless it is zero, is the one that the branch was on while the change's client was known to wait. A force-push leaves
+	// that line, and takes away the only sign that the change has landed. So an offer that is held up lands on no other.
+	line line.ID
 	// issued says which issue of the caller's credential sent it, and revision is that of a catalog which had that.
 	issued, revision int64
 	// minted is the ID of the minted token that sent it, if one did.

@@ -34,6 +34,7 @@ func (c *change) fields(m *message.Codec) {
 	message.Text(m, 19, &c.signer.Issuer)
 	message.Text(m, 20, &c.signer.Thumbprint)
 	message.Int(m, 21, &c.expires)
+	message.Fixed(m, 22, c.line[:])
 	message.Text(m, 30, &c.passed)
 }
 

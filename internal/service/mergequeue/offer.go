@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
@@ -18,23 +19,61 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// send offers a change to the queues, and once more if it turns out to be large.
-func (l *Lander) send(ctx context.Context, c *change) push.Result {
-	result, mayLand := l.offerInTurn(ctx, c)
-	if push.ReasonOf(result.Err) == reasonLarge {
-		// The request pays for what the queue spent, and so waits for a permit and has its credential checked.
-		result.Err = budget.Work(ctx, usualAllowance.workBytes)
-		if result.Err == nil {
-			large, before := *c, mayLand // A queue may still be reading c.
-			large.large = true
-			result, mayLand = l.offerInTurn(ctx, &large)
-			mayLand = mayLand || before
+// maxOffers bounds how often one change is sent, while its branch keeps leaving its line.
+const maxOffers = 8
+
+// reasonLeftLine is a queue's word to a gateway. A client hears it only after maxOffers.
+const reasonLeftLine push.Reason = "left_line"
+
+var errLeftLine = &push.Refusal{Reason: reasonLeftLine, Message: "the branch was rewritten while this change waited; push it again"}
+
+// send offers a change to the queues. It does so again if that turns out to be large, or if the branch has left its line. But a
+// change that may have landed is not offered to a new line, since it may be what was forced off.
+func (l *Lander) send(ctx context.Context, req push.Request, c *change) (result push.Result) {
+	if err := stillWanted(ctx, req); err != nil {
+		return push.Result{Err: err}
+	}
+	mayLand := false
+	for offers, again := 1, true; again; offers++ {
+		var isOpen bool
+		result, isOpen = l.offerInTurn(ctx, c)
+		mayLand = mayLand || isOpen
+		next := *c // A queue may still be reading c.
+		switch reason := push.ReasonOf(result.Err); {
+		case reason == reasonLarge && !c.large:
+			// The request pays for what the queue spent, and so waits for a permit and has its credential checked.
+			next.large, result.Err = true, budget.Work(ctx, usualAllowance.workBytes)
+		case reason == reasonLeftLine && !mayLand && offers < maxOffers:
+			result.Err = l.follow(ctx, req, &next)
+		default:
+			again = false
 		}
+		c, again = &next, again && result.Err == nil
 	}
 	if mayLand && result.Err != nil {
 		result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, result.Err.Error())
 	}
 	return result
+}
+
+// follow has a change be meant for the line that its branch is on now, if its client still waits.
+func (l *Lander) follow(ctx context.Context, req push.Request, c *change) error {
+	branch, err := l.config.Store.RefDB.Read(ctx, c.repo.ID, c.ref)
+	if err != nil {
+		return err
+	}
+	if c.line = (line.ID{}); branch.Exists() {
+		c.line = branch.Line.ID
+	}
+	return stillWanted(ctx, req)
+}
+
+// stillWanted follows the read of a branch's line.
+func stillWanted(ctx context.Context, req push.Request) (err error) {
+	if req.Recheck != nil {
+		_, err = req.Recheck(ctx, 0)
+	}
+	return err
 }
 
 // offerInTurn offers a change to the queues of its branch until one lands or refuses it. It also reports

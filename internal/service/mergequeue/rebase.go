@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/service/push"
@@ -69,6 +70,8 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	case err != nil:
 	case done != nil:
 		return done.id, done.id, nil
+	case c.line != line.ID{} && c.line != b.line:
+		err = errLeftLine
 	case !c.onto.IsZero() && c.onto != b.tip:
 		err = errNotOnto
 	case slices.ContainsFunc(l.todo, c.isStranger):

@@ -48,7 +48,7 @@ func (t *tending) applyNewRules(ctx context.Context, entries []*entry) {
 		judging.Go(func() error {
 			req := queueRequest(t.repo, protocol.Update{Ref: e.Branch, New: e.Commit}, e.Ref)
 			req.Merges, req.Pusher, req.User = push.Merges{}, e.Pusher, e.User
-			_, _, err := t.config.Pusher.Extract(ctx, req)
+			_, err := t.config.Pusher.Extract(ctx, req)
 			if err == nil {
 				e.Passed, e.changed = string(binding.Passed()), true
 			}

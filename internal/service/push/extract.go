@@ -16,9 +16,17 @@ import (
 // maxExtractBytes bounds a change that is held in memory on its way to the merge queue.
 const maxExtractBytes = 100 << 20
 
-// Extract checks the one command of a request as Push would, but stores nothing. It returns the
-// commits that the ref lacks, parents first, and a thin pack of what they add to it.
-func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte, error) {
+// Extracted is what a command would add to its ref.
+type Extracted struct {
+	// Commits are those that the ref lacks, parents first, and Pack is a thin pack of what they add to it.
+	Commits []object.ID
+	Pack    []byte
+	// Line is the one that the ref was on, or zero if it was absent.
+	Line line.ID
+}
+
+// Extract checks the one command of a request as Push would, but stores nothing.
+func (s *Pusher) Extract(ctx context.Context, req Request) (Extracted, error) {
 	p, u := s.begin(req), &update{Update: req.Commands[0]}
 	defer p.close()
 	p.extracting = true
@@ -32,14 +40,18 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 		err = p.chargeQuota(int64(len(out.data))) // The merge queue charges for whatever it stores beyond that.
 	}
 	if err != nil {
-		return nil, nil, refuseInvalid(err)
+		return Extracted{}, refuseInvalid(err)
 	}
 	p.reportResent()
 	var framed bytes.Buffer
 	w := packfile.NewWriter(p.format, &framed, out.count)
 	_, err = w.Write(out.data)
 	err = errors.Join(err, w.Close())
-	return out.roots, framed.Bytes(), err
+	extracted := Extracted{Commits: out.roots, Pack: framed.Bytes()}
+	if u.current.Exists() {
+		extracted.Line = u.current.Line.ID
+	}
+	return extracted, err
 }
 
 func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, out sink) (err error) {

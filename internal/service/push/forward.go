@@ -56,7 +56,8 @@ func (p *push) forward(ctx context.Context, leader string, u *update) error {
 		p.Quota.Stored(cmp.Or(reply.storedBytes, guessStored(p.Pack, err)))
 	}
 	if inDoubt := reply.unknown || err != nil && !forward.Undone(err); inDoubt {
-		if reply.applied, err = p.store.RefDB.Void(ctx, req.ticket); err != nil {
+		// A client that has left is the one whose push must not be applied later.
+		if reply.applied, err = p.store.RefDB.Void(context.WithoutCancel(ctx), req.ticket); err != nil {
 			return err
 		}
 	}

@@ -271,6 +271,35 @@ func TestAPushAppliesOnceThoughItsLeaderIsPausedAndForcesRestoreItsOldTip(t *tes
 	}
 }
 
+func TestAPushWhoseClientLeavesIsCalledOffAtItsPausedLeader(t *testing.T) {
+	c, git, first := start(t)
+	c.Push(topic, first, git.PackOf())
+	ctx, leave := context.WithCancel(t.Context())
+	resume, ended := make(chan struct{}), make(chan struct{})
+	leader := c.Gateway(pausedReads{swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+		defer close(ended)
+		return c.Refs.Swap(ctx, txn)
+	}}, func() { leave(); <-resume }}, c.Packs)
+	gateway := c.Gateway(cancellable{c.Refs}, c.Packs)
+	connect(t, gateway, leader)
+	tip := edits(git, first, "src/a", 1)
+	err := gateway.Pusher.Push(ctx, gateway.Request(topic, first, tip, git.Pack(tip, first)))[0].Err
+	close(resume)
+	if <-ended; c.Record(topic).Tip != first {
+		t.Errorf("the push was applied after it had ended with %v", err)
+	}
+}
+
+// cancellable is a store that sends nothing for a caller who has given up.
+type cancellable struct{ refstore.Store }
+
+func (s cancellable) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
+	return s.Store.Swap(ctx, txn)
+}
+
 // pausedReads is a replica that is slow to read.
 type pausedReads struct {
 	refstore.Store

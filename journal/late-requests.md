@@ -1,0 +1,40 @@
+# Late requests
+
+## The problem
+
+A request waits in a paused node's socket. Its user presses Ctrl-C, and goes on through another node. The first node wakes, and undoes what was acknowledged since.
+
+## The options
+
+None was timed. They differ in what they let through.
+
+| Way | Result |
+|---|---|
+| Look for the close on a timer, as 0.5 did after 250 ms | A small write is over by then. |
+| Refuse what arrived before a stall, or order by commits' dates | A clock decides, and a proxy can hold a request as well as a node can. |
+| **Ask whether the client has left, between the read and the swap** | Chosen. It is one poll for each write. It needs the close to arrive. |
+| A new field for each command: a purge's tip, a rule's version | A tip recurs, and so does a rule that is made again. Each would need a route to read it from. |
+| **One header, which the refusal fills in** | Chosen. A live client asks again and a dead one does not, so a state can be far more exact than the user's intent. |
+
+## What each write goes by
+
+| Write | State |
+|---|---|
+| A push, `ref set`, `ref delete`, a commit by the API | The old tip, as before |
+| A purge or a restore | The ref's last update, and the lines that it has left |
+| A status or an approval | Its reporter's last status of each commit |
+| A withdrawal | The push that queued the change |
+| An edit of the catalog | A revision, since which none of the rows that it replaces was written. Each node keeps that in memory, so nothing stored changes. |
+| A gateway's offer to a queue | The line that the branch was on |
+
+The first plan for offers was a count of force-pushes. The line serves, since each force-push leaves it. A change that may have landed is not offered to the new line: it may be what was forced off.
+
+## What it costs
+
+Each such command of `coppice` takes two requests, except a first status. Metrics count the first as status 412.
+A change whose queue falls silent, while its branch leaves its line, ends as "outcome unknown".
+
+## What is left
+
+[Git can name no state but a tip.](bugs/push-outlives-a-lost-close.md) Other clients of the API, the console included, are covered only if their close arrives, unless they send the header.
+So are `lfs delete`, `names forget`, and the steps of a mend or a backup. A node of 0.5 ignores the header, and an offer's line.
