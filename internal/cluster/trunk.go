@@ -97,6 +97,17 @@ func (r *Repo) EndTrunkTerm(now time.Time) {
 	r.TrunkTerms = all[max(len(all)-maxFormerTrunks, 0):]
 }
 
+// TimeToLive returns how long a ref may be idle, or zero if it never expires. Trunk does not, and a former trunk does only by
+// a rule for its very name.
+func (r *Repo) TimeToLive(ref string) time.Duration {
+	rule := r.RuleFor(ref)
+	isSpared := r.HasBeenTrunk(ref) && rule.Refs != Pattern(ref)
+	if ref == r.Trunk || rule.NoDelete || isSpared {
+		return 0
+	}
+	return rule.TTL
+}
+
 // TrunkAt returns the ref that was trunk at some time.
 func (r *Repo) TrunkAt(then time.Time) string {
 	for _, term := range r.TrunkTerms {

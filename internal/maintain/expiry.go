@@ -45,11 +45,11 @@ func (s *shardOwner) expireRefs(ctx context.Context) (time.Duration, error) {
 // expired reports whether a ref has outlived its rule's time to live. That begins afresh when a hidden repository is served,
 // since no push could save the ref before.
 func expired(repo *cluster.Repo, r *refdb.Record) bool {
-	if !repo.Served() || !r.Exists() || r.Ref() == repo.Trunk {
+	if !repo.Served() || !r.Exists() {
 		return false
 	}
-	rule, idle := repo.RuleFor(r.Ref()), min(clock.Since(r.Time), clock.Since(repo.Revealed))
-	return rule.TTL > 0 && !rule.NoDelete && idle >= rule.TTL
+	ttl, idle := repo.TimeToLive(r.Ref()), min(clock.Since(r.Time), clock.Since(repo.Revealed))
+	return ttl > 0 && idle >= ttl
 }
 
 // expire deletes a ref as a push would, so that it loses to any push since the record was read.

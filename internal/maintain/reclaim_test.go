@@ -139,6 +139,20 @@ func TestBranchesExpireUnlessTheyArePushedTo(t *testing.T) {
 	})
 }
 
+func TestAFormerTrunkExpiresOnlyByARuleForItsOwnName(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const ref, ttl = "refs/heads/old", time.Minute
+		w.grow(ref, 1)
+		time.Sleep(2 * ttl)
+		for refs, want := range map[cluster.Pattern]bool{"refs/heads/*": false, ref: true} {
+			repo := &cluster.Repo{Name: "demo", FormerTrunks: []string{ref}, Rules: []cluster.Rule{{Refs: refs, TTL: ttl}}}
+			if expired(repo, w.Record(ref)) != want {
+				t.Errorf("under a rule for %s, it should have expired: %t", refs, want)
+			}
+		}
+	})
+}
+
 func TestATimeToLiveDoesNotRunWhileARepositoryIsHidden(t *testing.T) {
 	for _, phase := range []cluster.Phase{cluster.Restoring, cluster.Deleted} {
 		inWorld(t, func(t *testing.T, w *world) {

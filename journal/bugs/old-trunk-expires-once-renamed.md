@@ -11,3 +11,7 @@ whatever only it had.
 trunk in the expiry itself was rejected: it would show in no policy, and would keep a topic that once stood in.
 
 **Test.** `TestARenameExposesTheFormerTrunkToNoTimeToLive`.
+
+**It came back,** found by a model testing 0.5 from outside: the rename spared the branch only from the rules of that day, so a later `policy set '*' --ttl` deleted it.
+The expiry itself now spares every former trunk, unless a rule has its very name, and that also saves those which such a rule already covers. The price is the one that was
+rejected above: up to eight topics that once stood in no longer expire, since nothing stored tells them from a trunk. The test is `TestAFormerTrunkExpiresOnlyByARuleForItsOwnName`.
