@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -40,7 +39,7 @@ type spool struct {
 	inMemory int
 	// spare is its share of spareInUse.
 	spare  int64
-	file   *os.File
+	file   *space.Scratch
 	inFile int64
 }
 
@@ -78,11 +77,11 @@ func (s *spool) takeSpare(bytes int64) bool {
 
 func (s *spool) write(packet []byte) (err error) {
 	if s.file == nil {
-		if s.file, err = space.NamelessFile(s.dir); err != nil {
+		if s.file, err = space.NewScratch(s.dir); err != nil {
 			return err
 		}
 	}
-	if _, err = s.file.WriteAt(packet, s.inFile); err == nil {
+	if _, err = s.file.Write(packet); err == nil {
 		s.inFile += int64(len(packet))
 	}
 	return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/panics"
@@ -31,7 +30,7 @@ func (*LargeBaseError) Error() string { return "the base of a delta is too large
 // largeBase is the one that a pack last needed. Its lock is held for as long as the file is used.
 type largeBase struct {
 	sync.Mutex
-	file *os.File
+	file *space.Scratch
 	// of is the record whose object is in the file, or zero.
 	of number
 }
@@ -84,12 +83,9 @@ func (p *Received) inflateLarge(ctx context.Context, n number) (err error) {
 	if p.large.of == n {
 		return nil
 	}
-	p.large.close()
 	size := p.index.at(n).size
+	p.large.close()
 	if err := cmp.Or(p.chargeRebuild(ctx, n), space.Check(p.spool.dir, size)); err != nil {
-		return err
-	}
-	if p.large.file, err = space.NamelessFile(p.spool.dir); err != nil {
 		return err
 	}
 	err = p.readLarge(ctx, n, func(from CopyFunc) error { return p.fillLarge(ctx, from, size) })
@@ -99,9 +95,11 @@ func (p *Received) inflateLarge(ctx context.Context, n number) (err error) {
 	return err
 }
 
-// fillLarge writes the file from its start.
 func (p *Received) fillLarge(ctx context.Context, from CopyFunc, size int64) (err error) {
-	file := io.NewOffsetWriter(p.large.file, 0)
+	p.large.close() // An earlier try may have written some.
+	if p.large.file, err = space.NewScratch(p.spool.dir); err != nil {
+		return err
+	}
 	entry, out := io.Pipe()
 	var copying panics.WaitGroup
 	copying.Go(func() { out.CloseWithError(panics.Guard(func() error { return copyPadded(out, from) })) })
@@ -112,7 +110,7 @@ func (p *Received) fillLarge(ctx context.Context, from CopyFunc, size int64) (er
 	if _, err = (&scanner{Received: p, in: in}).readHeader(); err == nil {
 		guard := space.Guard{Dir: p.spool.dir}
 		err = inflateFrom(in, size, nil, func(chunk []byte) error {
-			_, err := file.Write(chunk)
+			_, err := p.large.file.Write(chunk)
 			return cmp.Or(err, guard.Take(len(chunk)), ctx.Err())
 		})
 	}

@@ -71,7 +71,7 @@ func (s *spool) Read(p []byte) (int, error) {
 // spill moves the first n bytes of the tail to the file.
 func (s *spool) spill(n int) error {
 	if s.file == nil {
-		local, err := space.NamelessFile(s.dir)
+		local, err := space.NewScratch(s.dir)
 		if err != nil {
 			return fmt.Errorf("spooling the pack: %w", err)
 		}

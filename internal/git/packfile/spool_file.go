@@ -3,9 +3,9 @@ package packfile
 import (
 	"errors"
 	"io"
-	"os"
 
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // localBytes is how much of a pack is kept on this machine's disk, if the rest has somewhere else to go.
@@ -19,7 +19,7 @@ type Overflow interface {
 
 // spoolFile is what has left a spool's memory: a file, and then perhaps an Overflow.
 type spoolFile struct {
-	local       *os.File
+	local       *space.Scratch
 	localSize   int64
 	noLocalRoom bool
 	// newOverflow may be nil, or return nil.

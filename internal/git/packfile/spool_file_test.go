@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
 type memoryOverflow struct {
@@ -49,5 +50,23 @@ func TestAHugePackOverflowsAndIsReadFromBothPlaces(t *testing.T) {
 	p.Close()
 	if overflow.Len() < 1<<20 || !overflow.closed {
 		t.Errorf("%d bytes overflowed, and closed is %v", overflow.Len(), overflow.closed)
+	}
+}
+
+func TestAPackThatIsDamagedAfterItsCheckIsNotCopied(t *testing.T) {
+	var sent bytes.Buffer
+	blob, dir := make([]byte, 3<<20), t.TempDir()
+	rand.NewChaCha8([32]byte{}).Read(blob)
+	w := NewWriter(object.SHA1, &sent, 1)
+	w.Write(AppendWhole(nil, object.TypeBlob, blob))
+	w.Close()
+	p, err := Receive(object.SHA1, &sent, DefaultLimits, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	spacetest.DamageScratch(t, dir, 500_000)
+	if err := p.spool.copyTo(io.Discard, 0, p.end); err == nil {
+		t.Error("damaged bytes were copied")
 	}
 }

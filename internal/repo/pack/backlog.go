@@ -3,7 +3,6 @@ package pack
 import (
 	"fmt"
 	"io"
-	"os"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/limit"
@@ -16,7 +15,7 @@ var backlogBytes = limit.Of(1<<20, 256)
 // backlog is bytes that wait to be written: the newest in memory, and any others in a file.
 type backlog struct {
 	dir  string
-	file *os.File
+	file *space.Scratch
 	tail []byte
 	// first is where tail begins. The objects of a usual push fit in it.
 	first *firstBuffer
@@ -45,7 +44,7 @@ func (b *backlog) spill() (err error) {
 		return err
 	}
 	if b.file == nil {
-		b.file, err = space.NamelessFile(b.dir)
+		b.file, err = space.NewScratch(b.dir)
 	}
 	if err == nil {
 		_, err = b.file.Write(b.tail)
@@ -58,9 +57,7 @@ func (b *backlog) spill() (err error) {
 func (b *backlog) moveTo(w io.Writer) (err error) {
 	defer b.release()
 	if b.file != nil {
-		if _, err = b.file.Seek(0, io.SeekStart); err == nil {
-			_, err = io.Copy(w, b.file)
-		}
+		_, err = b.file.WriteTo(w)
 	}
 	if err == nil && len(b.tail) > 0 {
 		_, err = w.Write(b.tail)

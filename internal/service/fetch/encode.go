@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"os"
 	"sync"
 	"time"
@@ -108,13 +107,13 @@ func (s *sender) writeLarge(ctx context.Context, e *encoding, stored objectdb.En
 		return err
 	}
 	s.fileBytes = max(s.fileBytes, stored.Size)
-	var file *os.File
+	var file *space.Scratch
 	err := s.prefetcher.encodeLarge(ctx, e, stored, func(entry []byte) (err error) {
 		if err := space.Check(cmp.Or(s.prefetcher.scratchDir, os.TempDir()), int64(len(entry))); err != nil {
 			return err
 		}
-		if file, err = space.NamelessFile(s.prefetcher.scratchDir); err == nil {
-			_, err = file.WriteAt(entry, 0)
+		if file, err = space.NewScratch(s.prefetcher.scratchDir); err == nil {
+			_, err = file.Write(entry)
 		}
 		return err
 	})
@@ -124,7 +123,7 @@ func (s *sender) writeLarge(ctx context.Context, e *encoding, stored objectdb.En
 	if errors.Is(err, space.ErrFull) {
 		return s.writeFromMemory(ctx, e, stored)
 	} else if err == nil {
-		_, err = io.Copy(s.out, file)
+		_, err = file.WriteTo(s.out)
 	}
 	return err
 }

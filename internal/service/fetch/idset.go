@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 	"maps"
-	"os"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -40,7 +39,7 @@ type idSet struct {
 
 // idRun is a file of ids, in order.
 type idRun struct {
-	file  *os.File
+	file  *space.Scratch
 	count int
 	// firsts has the first id of each block.
 	firsts []object.ID
@@ -81,7 +80,7 @@ func (s *idSet) add(id object.ID) error {
 }
 
 func (s *idSet) spill() error {
-	file, err := space.NamelessFile(s.scratchDir)
+	file, err := space.NewScratch(s.scratchDir)
 	if err != nil {
 		return err
 	}

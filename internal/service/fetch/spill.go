@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"os"
 	"slices"
 
 	"coppice.dev/coppice/internal/repo/line"
@@ -29,7 +28,7 @@ var maxKeptPieces = limit.Of(4096, 4)
 // spill is the pieces of a large plan, in a temporary file. A plan lasts for as long as its client takes
 // to read it. If plans shared a pool of memory, a few stalled clients could keep it from everyone else.
 type spill struct {
-	file *os.File
+	file *space.Scratch
 	// sizes are those of the batches in the file.
 	sizes []int
 	packs table[*pack.Reader]
@@ -70,7 +69,7 @@ func (p *plan) spillIfLarge(ctx context.Context, usage *usage, dir string) error
 		return err
 	}
 	if p.spill == nil {
-		file, err := space.NamelessFile(dir)
+		file, err := space.NewScratch(dir)
 		if err != nil {
 			return err
 		}

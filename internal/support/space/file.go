@@ -24,10 +24,7 @@ type namelessFile struct {
 	cache weak.Pointer[CacheFile]
 }
 
-// NamelessFile returns a temporary file that goes when it is closed, or its process ends. It makes the folder if that
-// has been lost. An empty dir is the system's.
-func NamelessFile(dir string) (*os.File, error) { return newNameless(dir, nil) }
-
+// newNameless returns a temporary file that goes when it is closed, or its process ends.
 func newNameless(dir string, cache *CacheFile) (*os.File, error) {
 	file, err := os.CreateTemp(dir, "coppice-")
 	if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(dir, 0o700) == nil {

@@ -9,7 +9,7 @@ import (
 
 func TestNamelessFilesAreCountedWhileTheyAreOpen(t *testing.T) {
 	dir, other := spacetest.SmallDisk(t, 200), spacetest.SmallDisk(t, 200)
-	file, err := space.NamelessFile(dir)
+	file, err := space.NewScratch(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
