@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
@@ -203,6 +204,9 @@ var client = func() *http.Client {
 	return &http.Client{Transport: transport}
 }()
 
+// maxRetrySeconds bounds the wait that a server may ask for.
+const maxRetrySeconds = 60
+
 // call repeats a request until it succeeds or is refused, and returns the answer.
 func call(ctx context.Context, method string, action lfs.Action, body io.ReaderAt, size int64) ([]byte, error) {
 	return backoff.Retry(ctx, func() ([]byte, error) {
@@ -225,7 +229,11 @@ func call(ctx context.Context, method string, action lfs.Action, body io.ReaderA
 		var refusal lfs.Error
 		_ = json.NewDecoder(response.Body).Decode(&refusal) // The status will do.
 		err = fmt.Errorf("the server answered %s: %s", response.Status, refusal.Message)
-		if response.StatusCode < http.StatusInternalServerError {
+		seconds, unsaid := strconv.Atoi(response.Header.Get("Retry-After"))
+		switch {
+		case response.StatusCode == http.StatusTooManyRequests && unsaid == nil: // A spent quota gives no time.
+			err = fmt.Errorf("%w: %w", err, backoff.RetryAfter(min(seconds, maxRetrySeconds)))
+		case response.StatusCode < http.StatusInternalServerError:
 			err = backoff.Permanent(err)
 		}
 		return nil, err

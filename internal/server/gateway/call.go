@@ -85,8 +85,8 @@ func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
 	}
 	problem := problemFrom(err)
 	isShed := problem == errOverloaded
-	if isShed && c.isGit() {
-		problem = &Problem{http.StatusTooManyRequests, problem.Message} // Git's own retries catch no other status.
+	if isShed && (c.isGit() || c.isLFS()) {
+		problem = errShed
 	}
 	observe(c.op, problem.Status, time.Since(c.start))
 	if problem.Status == statusClientGone || c.isChallenged(problem) { // No one is shown these.

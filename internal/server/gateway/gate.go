@@ -43,11 +43,15 @@ func (c *Call) isGit() bool {
 	return slices.Contains([]string{opAdvertisePush, opPush, opAdvertiseFetch, opListRefs, opFetch}, c.op)
 }
 
+func (c *Call) isLFS() bool {
+	return slices.Contains([]string{opLFS, opLFSUpload, opLFSDownload}, c.op)
+}
+
 // passGate waits for the call's turn.
 func (c *Call) passGate(ctx context.Context) error {
 	stage := c.stage()
 	switch {
-	case c.isGit(), slices.Contains([]string{opDownload, opLFS, opLFSUpload, opLFSDownload}, c.op):
+	case c.isGit(), c.isLFS(), c.op == opDownload:
 	case c.Who.Access == auth.Admin:
 		return nil // They may be coming to end an overload.
 	default:

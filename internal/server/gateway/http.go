@@ -206,7 +206,7 @@ func writeRefusal(w http.ResponseWriter, call *Call, problem *Problem, contentTy
 	case http.StatusServiceUnavailable:
 		header.Set("Retry-After", "2")
 	case http.StatusTooManyRequests:
-		if call.isGit() { // Git waits for exactly as long, so a herd would come back together.
+		if call.isGit() || problem == errShed { // Git waits for exactly as long, so a herd would come back together.
 			header.Set("Retry-After", strconv.Itoa(1+rand.N(maxRetrySeconds)))
 		}
 	}

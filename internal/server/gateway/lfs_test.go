@@ -128,3 +128,22 @@ func TestStockLFSOverHTTPS(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadIsToldToLFSInTheOnlyWayThatItRetries(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.ShareOpenRequests(0)
+		file := "objects/" + lfs.PointerTo(nil).OID
+		for _, asked := range [][2]string{{http.MethodPost, "objects/batch"}, {http.MethodGet, file}, {http.MethodPut, file}} {
+			request, _ := http.NewRequest(asked[0], "http://coppice/demo.git/info/lfs/"+asked[1], nil)
+			request.SetBasicAuth("ann", s.writer)
+			response, err := s.client.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			if response.StatusCode != http.StatusTooManyRequests || response.Header.Get("Retry-After") == "" {
+				t.Errorf("%v got %s, with %v", asked, response.Status, response.Header)
+			}
+		}
+	})
+}

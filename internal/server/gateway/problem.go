@@ -47,6 +47,8 @@ const statusClientGone = 499
 var (
 	errOverloaded = Problemf(http.StatusServiceUnavailable,
 		"the server is overloaded and did nothing; try again in a few seconds")
+	// errShed is errOverloaded for Git and Git LFS, whose own retries catch no other status.
+	errShed = &Problem{http.StatusTooManyRequests, errOverloaded.Message}
 	// errUnknown is the one answer after which a change may have been made (I3).
 	errUnknown = Problemf(http.StatusGatewayTimeout,
 		"outcome unknown: the change may or may not have been made; it is safe to try it again")
