@@ -66,6 +66,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		ObjectDB:        n.objectDB,
 		PublicURL:       n.cfg.PublicURL,
 		ShardDown:       n.refs.Down,
+		LateShards:      n.refs.LateShards,
 		PolicyWatermark: n.refs.PolicyWatermark,
 		Touch:           n.refs.Touch,
 		DiskFailed:      n.diskFailed,

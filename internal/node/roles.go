@@ -40,6 +40,7 @@ const scratchDir = "scratch"
 // still does, until others have taken them over.
 func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
+	n.refs.Allowance = &n.client.Allowance
 	n.refs.ServeRelays(n.server)
 	n.startWitness()
 	server := replica.NewServer(n.server, n.refs.Pool, tables.Schema{

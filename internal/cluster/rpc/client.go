@@ -27,6 +27,9 @@ const (
 
 // Client makes the calls of one node.
 type Client struct {
+	// Allowance is shared by all who call through it.
+	Allowance Allowance
+
 	creds  *Credentials
 	config *tls.Config
 	self   string

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 var (
@@ -45,6 +46,7 @@ var sentinels sync.Map
 func init() {
 	RegisterError("canceled", context.Canceled)
 	RegisterError("deadline_exceeded", context.DeadlineExceeded)
+	RegisterError("overloaded", admit.ErrOverloaded)
 	RegisterError("malformed", message.ErrMalformed)
 }
 

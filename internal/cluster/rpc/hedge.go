@@ -111,17 +111,18 @@ var ErrTooSlow = errors.New("no answer in time")
 
 // FirstAnswer starts up to n tries, each when the one before it has failed or is overdue, until accept takes an
 // answer or has refused them all. Start must not block, and must see that one answer is sent. The last try has
-// timeout to answer, unless that is zero.
+// timeout to answer, unless that is zero. If mayHedge is not nil, it is asked before a try that is overdue is followed by another.
 func FirstAnswer[T any](
-	ctx context.Context, timing *Timing, n int, timeout time.Duration,
+	ctx context.Context, timing *Timing, n int, timeout time.Duration, mayHedge func(late int) bool,
 	start func(i int, answers chan<- T), accept func(T) bool,
 ) (accepted bool, _ error) {
 	tries := NewTries[T](n, timing.HedgeAfter(), 0, nil)
 	defer tries.Stop()
-	for started, refused := 0, 0; refused < n; {
-		if started < n {
+	var lastBegan time.Time
+	for started, refused, isDue := 0, 0, true; refused < n; {
+		if started < n && isDue {
 			start(started, tries.Answers)
-			started++
+			started, lastBegan = started+1, time.Now()
 		}
 		last := started == n && timeout > 0
 		if last {
@@ -136,11 +137,13 @@ func FirstAnswer[T any](
 		case overdue && last:
 			return false, ErrTooSlow
 		case overdue:
+			isLost := timeout > 0 && time.Since(lastBegan) >= timeout
+			isDue = started < n && (isLost || mayHedge == nil || mayHedge(started-1))
 		case accept(answer):
 			timing.Observe(time.Since(tries.Began))
 			return true, nil
 		default:
-			refused++
+			refused, isDue = refused+1, true
 		}
 	}
 	return false, nil
@@ -149,6 +152,13 @@ func FirstAnswer[T any](
 // Hedge is FirstAnswer for tries that block, of which there must be at least one. It returns the first success or
 // else the last failure. Each try gets a goroutine; those that are left are cancelled, but not awaited.
 func Hedge[T any](ctx context.Context, timing *Timing, n int, try func(ctx context.Context, i int) (T, error)) (T, error) {
+	return HedgeIf(ctx, timing, n, nil, try)
+}
+
+// HedgeIf is Hedge with FirstAnswer's mayHedge.
+func HedgeIf[T any](
+	ctx context.Context, timing *Timing, n int, mayHedge func(late int) bool, try func(ctx context.Context, i int) (T, error),
+) (T, error) {
 	type result struct {
 		value T
 		err   error
@@ -164,7 +174,7 @@ func Hedge[T any](ctx context.Context, timing *Timing, n int, try func(ctx conte
 		})
 	}
 	var last result
-	_, err := FirstAnswer(ctx, timing, n, 0, start, func(r result) bool {
+	_, err := FirstAnswer(ctx, timing, n, 0, mayHedge, start, func(r result) bool {
 		last = r
 		return r.err == nil
 	})

@@ -6,6 +6,9 @@ import (
 )
 
 var (
+	attemptsForgone = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_rpc_attempts_forgone_total", Help: "Times that a late call was waited for, since the node's second attempts were spent.",
+	})
 	connections = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_rpc_connections",
 		Help: "Connections that this node has open to others.",

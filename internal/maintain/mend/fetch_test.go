@@ -57,7 +57,7 @@ func (w *world) expectClosedClones(gateway *pushtest.Cluster, ref string) {
 func (w *world) expectSent(gateway *pushtest.Cluster, want string, args protocol.FetchRequest, due []object.ID) (served bool) {
 	w.t.Helper()
 	ctx, fetcher := w.t.Context(), fetch.New(gateway.Store, fetch.Config{})
-	if _, err := fetcher.ReadNamed(ctx, w.Repo, want, []string{want}); err != nil {
+	if _, err := fetcher.ReadNamed(ctx, w.Repo, want, []string{want}, new(fetch.Prepared)); err != nil {
 		w.t.Fatal(err)
 	}
 	var answer bytes.Buffer

@@ -66,6 +66,9 @@ func sealKey(repo cluster.RepoID) refstore.Key {
 	return refstore.Key{Kind: refstore.KindSeal, Repo: repo, Name: "refs/heads/main"}
 }
 
+// SealSlot is the slot of a repository's seal.
+func SealSlot(repo cluster.RepoID) cluster.Slot { return sealKey(repo).Slot() }
+
 // ReadSeal returns a repository's seal, with its trunk. The record is never deleted, so a seal's version does
 // not recur. It is Absent, which counts as sealed, until the first tag is pushed.
 func (db *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, trunk Tip, err error) {

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
@@ -22,8 +22,9 @@ import (
 // The permits here bound the work that has passed the gate (gate.go), and waits for other nodes or for clients.
 //
 // A short request, whose client cannot keep us waiting, works with one of the node's permits. On its way there it
-// passes the queues of its ref and its shard, so that a hot ref or a dead shard can take only a few of those permits
-// (promise 5). A long transfer takes none of them, and has queues of its own.
+// passes the queue of its ref and the window of a shard (window.go), so that a hot ref or a late shard can take only some of
+// those permits (promise 5). It keeps them however long a shard takes, or admission would not see the overload.
+// A long transfer takes none of them, and has queues of its own.
 const (
 	// A node has nodePermits, and up to widePermits while requests stay quick. It is the gate that goes by the cores.
 	nodePermits, widePermits = 256, 1024
@@ -64,10 +65,14 @@ var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 // InTurn runs the work of a call to the API with one of the API's permits. An administrator is never kept waiting, since
 // they may be coming to end an overload.
 func (c *Call) InTurn(ctx context.Context, work func() error) error {
+	return c.inTurnAs(ctx, admit.New, work)
+}
+
+func (c *Call) inTurnAs(ctx context.Context, stage admit.Stage, work func() error) error {
 	defer c.permits.end()
 	c.isDocument = true
 	if c.Who.Access != auth.Admin {
-		if err := c.permits.beginShort(enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, admit.New)); err != nil {
+		if err := c.permits.beginShort(enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, stage)); err != nil {
 			return err
 		}
 	}
@@ -111,9 +116,6 @@ func (c *Call) releaseMemory() {
 		c.heldBytes = 0
 	}
 }
-
-// anyShard is the queue of listings that need shards other than a named ref's.
-const anyShard cluster.ShardID = 0
 
 // Work that might keep the node's permits from everyone else has a bulkhead: permits of its own, by what it waits for.
 const theBucket, theIndexer, theService, severalShards = "bucket", "indexer", "service", "shards"
@@ -206,58 +208,27 @@ func (p *permits) beginShort(err error) error {
 	return err
 }
 
-// enterShard is enterNode for a request that needs a ref's shard, or that of any ref if ref is empty.
-func (p *permits) enterShard(ctx context.Context, ref string) error {
-	if state := p.gateway.Catalog.State(); len(state.Shards) > 1 {
-		shard, stage := anyShard, p.call.stage()
-		if ref != "" {
-			shard = state.Owners[p.key(ref).Slot()]
-			var stop context.CancelFunc
-			ctx, stop = p.whileUp(ctx, p.key(ref))
-			defer stop()
-		}
-		if p.call.op == opListRefs { // No one knew at its first request that it would need a slow shard.
-			stage = admit.New
-		}
-		if err := enter(ctx, p, p.gateway.admission.shards, shard, stage); err != nil {
-			return err
-		}
-	}
-	return p.enterNode(ctx)
-}
-
-// whileUp returns a context for a wait behind others who need some refs. It ends early if the shard of one of those is down.
-func (p *permits) whileUp(ctx context.Context, keys ...refstore.Key) (context.Context, context.CancelFunc) {
-	g := p.gateway
-	isDown := func(key refstore.Key) bool {
-		return g.ShardDown != nil && g.ShardDown(g.Catalog.State().Owners[key.Slot()])
-	}
-	return timeouts.WithLimit(ctx, timeouts.ShardCall, func() time.Duration {
-		if slices.ContainsFunc(keys, isDown) {
-			return 0
-		}
-		return time.Hour
-	})
-}
-
 // enterRefs is enterNode for a push. The refs must be in order, so that no two pushes wait for each other.
 func (p *permits) enterRefs(ctx context.Context, refs []string) error {
-	keys := make([]refstore.Key, len(refs))
+	shards := make([]cluster.ShardID, len(refs))
 	for i, ref := range refs {
-		keys[i] = p.key(ref)
+		shards[i] = p.shardOf(ref)
 	}
-	ctx, stop := p.whileUp(ctx, keys...)
+	ctx, stop := p.gateway.whileUp(ctx, timeouts.ShardCall, shards...)
 	defer stop()
-	for _, key := range keys {
-		if err := enter(ctx, p, p.gateway.admission.refs, refQueue{key, len(keys) > 1}, admit.Begun); err != nil {
+	for _, ref := range refs {
+		if err := enter(ctx, p, p.gateway.admission.refs, refQueue{p.key(ref), len(refs) > 1}, admit.Begun); err != nil {
 			return err
 		}
 	}
-	owners := &p.gateway.Catalog.State().Owners
-	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[keys[0].Slot()] }) {
-		return p.enterShard(ctx, refs[0])
+	if slices.Min(shards) == slices.Max(shards) {
+		return p.enterShard(ctx, shards[0], p.needsOfUpdate)
 	}
 	return p.enterSpanning(ctx)
+}
+
+func (p *permits) needsOfUpdate() advertise.Needs {
+	return p.gateway.Lister.NeedsOfUpdate(p.call.Caller)
 }
 
 // enterSpanning is enterNode for a push that needs several shards. A dead one would have it take a live one's permits.

@@ -36,7 +36,8 @@ var (
 func (g *Gateway) advertise(ctx context.Context, x *exchange, service string, version int) (err error) {
 	w := protocol.NewWriter(&x.out)
 	if service == serviceFetch && version == 2 {
-		if err := x.permits.enterNode(ctx); err != nil { // It needs no permit, but what follows does, and is not shed.
+		needs := func() advertise.Needs { return g.Lister.NeedsOfFetch(x.Caller) }
+		if err := x.permits.enterShard(ctx, noWindow, needs); err != nil { // It needs no permit, but is shed in place of what follows.
 			return err
 		}
 		if err := g.hearOfFormat(ctx, x.Call); err != nil {
@@ -65,15 +66,14 @@ func send(w *protocol.Writer, err error) error {
 	return err
 }
 
-func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) (err error) {
+func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) error {
 	g.contention.beforeAdvertising(ctx, x.Call)
 	x.permits.pushes = true
-	if x.Scope == "" {
-		err = x.permits.enterNode(ctx)
-	} else {
-		err = x.permits.enterShard(ctx, "")
+	own := noWindow
+	if x.Scope != "" {
+		own = anyShard
 	}
-	if err != nil {
+	if err := x.permits.enterShard(ctx, own, func() advertise.Needs { return g.Lister.NeedsOfPush(x.Caller) }); err != nil {
 		return err
 	}
 	if err := g.settleFormat(ctx, x.Call, object.ID{}); err != nil {
@@ -161,22 +161,23 @@ func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) 
 	named := advertise.NamedRef(prefixes)
 	x.ref = named
 	g.contention.beforeListing(ctx, x.Call, named)
-	if err := x.permits.enterShard(ctx, named); err != nil {
+	needs := func() advertise.Needs { return g.Lister.NeedsOfListing(x.Caller, prefixes) }
+	if err := x.permits.enterShard(ctx, x.permits.shardOf(named), needs); err != nil {
 		return advertise.FetchListing{}, err
 	}
 	if err := g.settleFormat(ctx, x.Call, object.ID{}); err != nil {
 		return advertise.FetchListing{}, err
 	}
 	before := g.Catalog.State()
+	var prepared fetch.Prepared
 	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.FetchListing, error) {
 		return g.Lister.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
-			Long: x.permits.becomeLong,
-			Idle: func() { x.permits.stepAside() },
 			ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
-				return g.Fetcher.ReadNamed(ctx, x.Repo, likely, refs)
+				return g.Fetcher.ReadNamed(ctx, x.Repo, likely, refs, &prepared)
 			},
 		})
 	})
+	g.Fetcher.Keep(&prepared)
 	return g.refusingClashes(before, listing), err
 }
 

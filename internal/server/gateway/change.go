@@ -263,7 +263,7 @@ func (g *Gateway) awaitDownShards(ctx context.Context, c *Call, results []push.R
 	if len(down) == 0 || len(down) == len(open) {
 		return
 	}
-	if err := p.enterShard(ctx, refs[0]); err != nil {
+	if err := p.enterShard(ctx, p.shardOf(refs[0]), p.needsOfUpdate); err != nil {
 		for _, i := range down {
 			results[i].Err = err
 		}

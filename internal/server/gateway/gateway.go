@@ -68,6 +68,8 @@ type Config struct {
 	PublicURL string
 	// ShardDown, if not nil, reports whether no member of a shard has answered for a while.
 	ShardDown func(cluster.ShardID) bool
+	// LateShards, if not nil, returns those that are keeping this node waiting, the latest first.
+	LateShards func() []cluster.ShardID
 	// PolicyWatermark, if not nil, is the oldest revision of the catalog that the shards are known to accept.
 	PolicyWatermark func() int64
 	// Touch, if not nil, fails unless a shard has lately been heard from, and so PolicyWatermark is recent.

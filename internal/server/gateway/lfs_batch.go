@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -40,7 +41,11 @@ func (g *Gateway) lfsBatch(w http.ResponseWriter, r *http.Request, c *Call) erro
 	}
 	var records, deletions []*refdb.Record
 	keepDeleted := op == lfs.Upload && ifDeleted(r) == refdb.KeepDeleted
-	if err := c.InTurn(ctx, func() (err error) {
+	stage := admit.New
+	if op == lfs.Upload { // Its push has been advertised to.
+		stage = admit.Begun
+	}
+	if err := c.inTurnAs(ctx, stage, func() (err error) {
 		records, err = g.RefDB.ReadLFSFiles(ctx, c.Repo.ID, files...)
 		if err == nil && keepDeleted {
 			deletions, err = g.RefDB.ReadLFSDeletions(ctx, c.Repo.ID, files...)

@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/batch"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // namesPerRead bounds what one request adds to a batch that others wait for.
@@ -28,12 +27,8 @@ type FetchListing struct {
 	SharedRefs int
 }
 
-// FetchHooks are the gateway's callbacks for a fetch's listing. Each is optional.
+// FetchHooks has the gateway's callback for a fetch's listing, which is optional.
 type FetchHooks struct {
-	// Long is called before a long wait.
-	Long func(context.Context) error
-	// Idle is called if all that is left is to wait for a name to be remembered.
-	Idle func()
 	// ReadNamed reads the current tips of the few refs that one name may mean, of which likely is most often
 	// the one. It lets the gateway prepare for the fetch that will follow.
 	ReadNamed func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error)
@@ -77,7 +72,7 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		}
 	}
 	if q.upstream != "" && !hasAnyPrefix(q.upstream, slices.Concat(q.wide, q.complete)) {
-		more, err := v.belowUpstream(ctx, s, q.upstream, hooks.Long)
+		more, err := v.belowUpstream(ctx, s, q.upstream)
 		if err != nil {
 			return FetchListing{}, err
 		}
@@ -92,9 +87,9 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		if !tagsInPassing && slices.ContainsFunc(q.wide, s.hidesAny) {
 			unlisted = batch.Go(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, &q) })
 		}
-		listed, err := waitLong(ctx, refresh, hooks.Long)
+		listed, err := refresh.Wait(ctx)
 		if err == nil && unlisted != nil {
-			own, err = waitLong(ctx, unlisted, hooks.Long)
+			own, err = unlisted.Wait(ctx)
 		}
 		if err != nil {
 			return FetchListing{}, err
@@ -103,10 +98,6 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip refdb.Tip) bool {
 			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
 		})
-	}
-	allRead := len(named) > 0 && len(q.complete) == 0
-	if allRead && hooks.Idle != nil {
-		hooks.Idle()
 	}
 	if err := v.noteFetched(ctx, c, refsOf(named)); err != nil {
 		return FetchListing{}, err
@@ -120,16 +111,6 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		answer.Head, err = v.trunkTip(ctx, s, tips, trunk, len(q.names) > 0)
 	}
 	return answer, err
-}
-
-// waitLong calls long, if that is set, once some work seems to be waiting for a store that is in trouble.
-func waitLong[T any](ctx context.Context, f *batch.Call[T], long func(context.Context) error) (none T, _ error) {
-	if long != nil && !endsWithin(f.Done(), timeouts.Stall) {
-		if err := long(ctx); err != nil {
-			return none, err
-		}
-	}
-	return f.Wait(ctx)
 }
 
 // endsWithin waits a while for some work.

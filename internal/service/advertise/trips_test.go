@@ -174,19 +174,6 @@ func TestNoNumberOfAbsentNamesPushesOutAnother(t *testing.T) {
 	})
 }
 
-func TestAFetchGivesUpItsPermitWhileItWaitsOnlyForItsName(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		v, start := w.distantGateway(trip, 10*trip), time.Now()
-		var idle []time.Duration
-		hooks := FetchHooks{Idle: func() { idle = append(idle, time.Since(start)) }}
-		v.ForFetch(w.t.Context(), w.user("alice"), byName("others/1"), hooks)
-		v.ForFetch(w.t.Context(), w.user("alice"), byName("others/2", "refs/heads/others/"), hooks) // which has yet to scan
-		if !slices.Equal(idle, []time.Duration{trip}) {
-			t.Errorf("they were idle after %v", idle)
-		}
-	})
-}
-
 func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)

@@ -48,9 +48,7 @@ func (v *Lister) isCrowded(ctx context.Context, s *repoState, prefix string) boo
 }
 
 // belowUpstream returns the refs whose names begin with an upstream's, and a canary if there may be more.
-func (v *Lister) belowUpstream(
-	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
-) (tips []refdb.Tip, err error) {
+func (v *Lister) belowUpstream(ctx context.Context, s *repoState, prefix string) (tips []refdb.Tip, err error) {
 	up, stop := v.whileUp(ctx)
 	defer stop()
 	switch {
@@ -58,7 +56,7 @@ func (v *Lister) belowUpstream(
 		err = ErrIncomplete
 	case !s.hidesAny(prefix):
 		var listed refreshed
-		if listed, err = waitLong(up, v.refresh(s), long); err == nil {
+		if listed, err = v.refresh(s).Wait(up); err == nil {
 			tips = listed.below(prefix, s.ceiling)
 		}
 	case v.hasFewShards():

@@ -94,7 +94,7 @@ func (f *Fetcher) AttachLastPush(ctx context.Context, e refstore.Entry, held str
 		return nil
 	}
 	encoded := message.Append(make([]byte, 0, b.bytes()), b.fields)
-	f.keepBundle(repo, tip.Ref, encoded, began)
+	f.Keep(&Prepared{refKey{repo.ID, tip.Ref}, decodeBundle(encoded), began})
 	return encoded
 }
 
@@ -162,14 +162,12 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 	return b, nil
 }
 
-// keepBundle takes an encoded bundle, if there is one, whose tip a ref had at some moment or later.
-func (f *Fetcher) keepBundle(repo *cluster.Repo, ref string, encoded []byte, asOf time.Time) {
-	if len(encoded) == 0 {
-		return
+// decodeBundle returns nil if there is none.
+func decodeBundle(encoded []byte) *bundle {
+	if b := (&bundle{encoded: encoded}); len(encoded) > 0 && message.Decode(encoded, b.fields) == nil {
+		return b
 	}
-	if b := (&bundle{encoded: encoded}); message.Decode(encoded, b.fields) == nil {
-		f.bundles.put(refKey{repo.ID, ref}, b, b.bytes(), asOf)
-	}
+	return nil
 }
 
 // bundled returns the tip of a ref's bundle if this node has one that will last until the next fetch, or else zero.

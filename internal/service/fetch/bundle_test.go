@@ -17,7 +17,9 @@ import (
 // listByName does what a listing by name does, at the gateway and at the shard.
 func (w *world) listByName(ref string) {
 	w.Refs.Attacher = fetch.New(w.Store, fetch.Config{}).AttachLastPush
-	w.fetcher.NoteListed(w.Repo, must(w.fetcher.ReadNamed(w.t.Context(), w.Repo, ref, []string{ref}))[0])
+	var prepared fetch.Prepared
+	w.fetcher.NoteListed(w.Repo, must(w.fetcher.ReadNamed(w.t.Context(), w.Repo, ref, []string{ref}, &prepared))[0])
+	w.fetcher.Keep(&prepared)
 }
 
 // askBundle returns the pack that a bundle answers with, or nil.
@@ -201,4 +203,22 @@ func TestAFetchIsClosedThoughAListedBranchHasSinceBeenMerged(t *testing.T) {
 			c.fetch(protocol.FetchRequest{Wants: wants})
 		})
 	}
+}
+
+func TestABundleOutlastsThoseThatCameWhileItsListingWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const topic = "refs/heads/topic"
+		w := newWorld(t, 1)
+		w.SetGrace(time.Hour)
+		base := w.edit(trunk, "a", 0)
+		tip := w.commit(topic, pushtest.Files{"b": "1"}, base)
+		w.Refs.Attacher = fetch.New(w.Store, fetch.Config{}).AttachLastPush
+		var prepared fetch.Prepared
+		w.fetcher.NoteListed(w.Repo, must(w.fetcher.ReadNamed(t.Context(), w.Repo, topic, []string{topic}, &prepared))[0])
+		w.fetcher.CrowdOutBundles()
+		w.fetcher.Keep(&prepared)
+		if w.askBundle(protocol.FetchRequest{Wants: []object.ID{tip}, Haves: []object.ID{base}, ThinPack: true}) == nil {
+			t.Error("the bundle was gone")
+		}
+	})
 }

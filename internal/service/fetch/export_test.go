@@ -1,6 +1,9 @@
 package fetch
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // These change a limit for a test that is not parallel.
 
@@ -40,3 +43,10 @@ func setLimit[T any](t *testing.T, limit *T, value T) {
 }
 
 var MaxNumberedEntries = maxNumberedEntries
+
+// CrowdOutBundles stands for other listings that bring as many bundles as a node keeps.
+func (f *Fetcher) CrowdOutBundles() {
+	for _, ref := range []string{"a", "b", "c"} {
+		f.bundles.put(refKey{ref: ref}, new(bundle), maxBundledBytes, time.Now())
+	}
+}

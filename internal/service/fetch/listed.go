@@ -35,13 +35,29 @@ func (f *Fetcher) NoteListed(repo *cluster.Repo, tip refdb.Tip) {
 	f.named.put(tipKey{repo.ID, tip.ID}, tip.Ref, 0, time.Now())
 }
 
+// Prepared is the bundle that a listing has brought for the fetch that will follow.
+type Prepared struct {
+	key    refKey
+	bundle *bundle
+	asOf   time.Time
+}
+
+// Keep is called as the listing is answered. Any sooner, and others' bundles would push this one out while the listing waited.
+func (f *Fetcher) Keep(p *Prepared) {
+	if p.bundle != nil {
+		f.bundles.put(p.key, p.bundle, p.bundle.bytes(), p.asOf)
+	}
+}
+
 // ReadNamed returns the current tip of each of a few refs, for a listing, and remembers their records. The same call
 // brings the likely one's last push, so that the fetch which follows needs no pack from another node.
-func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, likely string, refs []string) ([]refdb.Tip, error) {
+func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, likely string, refs []string, next *Prepared) ([]refdb.Tip, error) {
 	began, tips, held := time.Now(), make([]refdb.Tip, len(refs)), f.bundled(repo, likely)
 	lastPush := refdb.Attachment{Ref: likely, Request: held.Key()}
 	records, errs := f.store.RefDB.ReadForFetch(ctx, repo.ID, refs, &lastPush)
-	f.keepBundle(repo, likely, lastPush.Reply, began)
+	if b := decodeBundle(lastPush.Reply); b != nil {
+		*next = Prepared{refKey{repo.ID, likely}, b, began}
+	}
 	for i, record := range records {
 		if errs[i] != nil {
 			return nil, fmt.Errorf("reading %s: %w", refs[i], errs[i])

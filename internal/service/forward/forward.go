@@ -3,33 +3,42 @@
 // The leader of the branch's shard has both on its own disk. This package finds the leader, and
 // bounds both the wait for it and the work that it takes on.
 //
-// A leader only ever saves time. If it declines, or does not answer, the gateway that asked does the work itself.
+// A leader only ever saves time. If it declines, or falls silent, the gateway that asked does the work itself. One that is full has
+// the gateway wait, since to do the work elsewhere would take more of the same three machines.
 package forward
 
 import (
 	"context"
 	"errors"
-
-	"golang.org/x/sync/semaphore"
+	"fmt"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/cores"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
-	// A node works on this many of other gateways' requests at once, for each core. It hands back the rest.
-	forwardedPerCore = 32
+	// A node works on forwardedPerCore of other gateways' requests at once for each core, and up to widePerCore while they are quick.
+	forwardedPerCore, widePerCore = 32, 128
+	maxWaiting                    = 4096
+	// A gateway asks a full leader up to maxAsks times, and at most once in each timeouts.Quorum.
+	maxAsks = 30
 )
 
 // ErrDeclined is all that a leader says of work that it did not do. The gateway, which knows what its
 // caller was shown, finds the reason for itself.
 var ErrDeclined = rpc.NewError("forward.declined", "the shard's leader did not take this request")
+
+var errFull = fmt.Errorf("%w: %w", ErrDeclined, admit.ErrOverloaded)
 
 // Leaders is what a node knows of who leads the shard of each slot. *shards.Client is one.
 type Leaders interface {
@@ -83,11 +92,36 @@ func (f *Forwarder) otherGateways(state *cluster.State) map[string]bool {
 // Entrust calls a leader for work that is costly to call off. It waits for as long as it would for a swap.
 func (f *Forwarder) Entrust(ctx context.Context, addr string, b Branch, m rpc.Method, request []byte) ([]byte, error) {
 	refstore.DeadlineOf(ctx).Begin()
-	ctx, cancel := timeouts.WithStretched(ctx, timeouts.ShardCall)
-	defer cancel()
 	ctx, stop := f.Leaders.UntilReplaced(ctx, b.slot(), addr)
 	defer stop()
-	return f.Client.Call(ctx, addr, m, request)
+	return f.callInTurn(ctx, addr, m, request)
+}
+
+// callInTurn repeats a call for as long as the leader says that it is full.
+func (f *Forwarder) callInTurn(ctx context.Context, addr string, m rpc.Method, request []byte) (reply []byte, err error) {
+	who := caller(budget.CallerOf(ctx))
+	request = message.Append(request, who.fields)
+	for range maxAsks {
+		began := time.Now()
+		call, cancel := timeouts.WithStretched(ctx, timeouts.ShardCall)
+		reply, err = f.Client.Call(call, addr, m, request)
+		cancel()
+		if !errors.Is(err, admit.ErrOverloaded) {
+			break
+		}
+		if !wait.For(ctx, timeouts.Quorum-time.Since(began)) {
+			return nil, ErrDeclined
+		}
+	}
+	return reply, err
+}
+
+// caller is whom a gateway asks for. Its fields follow those of any request.
+type caller admit.Caller
+
+func (who *caller) fields(c *message.Codec) {
+	message.Text(c, 100, &who.Credential)
+	message.Text(c, 101, &who.User)
 }
 
 // Undone reports whether the error of a call shows that the leader has done nothing, and never will.
@@ -96,13 +130,19 @@ func Undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is
 // Doubt has this node check who leads a branch's shard.
 func (f *Forwarder) Doubt(b Branch) { f.Leaders.Doubt(b.slot()) }
 
-// Ask calls a leader, and does not wait long for it.
+// Ask calls a leader for work that the gateway can do instead. To leave one that is merely late is a second attempt.
 func (f *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Forward)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	late := panics.AfterFunc(timeouts.Forward, func() {
+		if f.Client.Allowance.Spend(1) {
+			cancel()
+		}
+	})
+	defer late.Stop()
 	ctx, stop := rpc.WhileHealthy(ctx, f.Client.Healthy, addr, timeouts.ForwardToSilent)
 	defer stop()
-	return f.Client.Call(ctx, addr, m, request)
+	return f.callInTurn(ctx, addr, m, request)
 }
 
 // Serve has this node do one kind of work for other gateways, a bounded amount at a time and within limits (I7). The
@@ -111,12 +151,20 @@ func (f *Forwarder) Serve(m rpc.Method, limits budget.Limits, work rpc.Handler) 
 	if f == nil {
 		return
 	}
-	permits := semaphore.NewWeighted(int64(forwardedPerCore * cores.Count))
+	permits := admit.NewWideningQueues[struct{}]("forwarded", forwardedPerCore*cores.Count, widePerCore*cores.Count, maxWaiting)
 	f.Server.Handle(m, func(ctx context.Context, request []byte) ([]byte, error) {
-		if !permits.TryAcquire(1) {
+		var who caller
+		if err := message.Decode(request, who.fields); err != nil {
 			return nil, ErrDeclined
 		}
-		defer permits.Release(1)
+		// It begins no work that its gateway has too little time left to wait for.
+		brief, cancel := context.WithTimeout(ctx, timeouts.Quorum)
+		leave, err := permits.Enter(brief, struct{}{}, admit.Caller(who), admit.Begun)
+		cancel()
+		if err != nil {
+			return nil, errFull
+		}
+		defer leave()
 		ctx, spent := budget.Start(ctx, budget.Request{Limits: limits})
 		defer spent.End()
 		reply, err := work(ctx, request)

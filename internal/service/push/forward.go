@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 // The usual push is one call: the gateway hands it to the leader of the ref's shard, which builds it and proposes the swap.
@@ -48,6 +49,9 @@ func (p *push) forward(ctx context.Context, leader string, u *update) error {
 	var reply verdict
 	if err == nil {
 		err = message.Decode(answer, reply.fields)
+	}
+	if errors.Is(err, admit.ErrOverloaded) {
+		return admit.ErrOverloaded
 	}
 	if err != nil || reply.deposed {
 		p.pusher.config.Forwarder.Doubt(req.branch)

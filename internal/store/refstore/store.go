@@ -167,7 +167,8 @@ type Range struct {
 	// fetch only what has changed. The answer is the same, and as fresh. Only a first page can be kept, so
 	// Cached has no effect with After or Except, or without a Limit of at most a few thousand.
 	Cached bool
-	// Partial leaves out the shards that are slow or down. If there are any, the listing ends with ErrPartial.
+	// Partial leaves out the shards that are down, and unless Cached is set those that are slow. If there are any, the listing ends
+	// with ErrPartial.
 	Partial bool
 }
 

@@ -1,6 +1,9 @@
 package admit
 
-import "time"
+import (
+	"container/list"
+	"time"
+)
 
 // A burst and an overload both make a long queue, but a burst's soon stops growing. So the trend decides, and not the length:
 //
@@ -8,6 +11,8 @@ import "time"
 //	long            the newest and the oldest by turns, so that a newcomer need not wait for a herd, and the herd is served whole
 //	growing         the newest first, since the oldest may never be served
 //	still growing   the queue stands, and New work that has waited for standingWait is refused
+//
+// Unforeseen work goes before New work. It is refused too, after unforeseenWait, if that has not been enough.
 const (
 	longQueue = 32
 	// A queue grows in a trendSpan if more join it than are served, by over one in growthShare. That leaves out the noise of
@@ -18,7 +23,7 @@ const (
 	// A queue of fewer than minStanding costs little, however slowly it moves.
 	minStanding = 256
 
-	standingWait, reviewInterval = 150 * time.Millisecond, 50 * time.Millisecond
+	standingWait, unforeseenWait, reviewInterval = 150 * time.Millisecond, time.Second, 50 * time.Millisecond
 )
 
 // backlog is the waiters of one queue, and their trend.
@@ -82,7 +87,12 @@ func (b *backlog) review(upstream int, refuse func(*waiter)) {
 		}
 		b.trend = next
 	}
-	for w := b.oldestNew(); w != nil && b.stands() && time.Since(w.joined) >= standingWait; w = b.oldestNew() {
+	b.shed(&b.sheddable, standingWait, refuse)
+	b.shed(&b.unforeseen, unforeseenWait, refuse)
+}
+
+func (b *backlog) shed(byAge *list.List, after time.Duration, refuse func(*waiter)) {
+	for w := oldestOf(byAge); w != nil && b.stands() && time.Since(w.joined) >= after; w = oldestOf(byAge) {
 		b.shedAt = time.Now()
 		refuse(w)
 	}

@@ -11,8 +11,8 @@ import (
 type fairQueue struct {
 	root flow
 	len  int
-	// sheddable has the waiters whose Stage is New, oldest first.
-	sheddable list.List
+	// sheddable has the waiters whose Stage is New, oldest first, and unforeseen those of that Stage.
+	sheddable, unforeseen list.List
 }
 
 // flow is a node of that tree, and exists only while someone waits below it.
@@ -35,8 +35,9 @@ type waiter struct {
 	answer chan error
 	from   pool
 	flow   *flow
-	// place is in flow.order, and agePlace, unless it is nil, in fairQueue.sheddable.
+	// place is in flow.order, and agePlace in byAge, unless that is nil.
 	place, agePlace *list.Element
+	byAge           *list.List
 }
 
 func (f *flow) child(name string) *flow {
@@ -74,14 +75,21 @@ func (t *fairQueue) has(who Caller) bool {
 }
 
 func (t *fairQueue) push(who Caller, stage Stage) *waiter {
+	var byAge *list.List
+	switch stage {
+	case New:
+		byAge = &t.sheddable
+	case Unforeseen:
+		byAge, stage = &t.unforeseen, Begun
+	}
 	staged := t.root.child(who.Credential).child(string(stage))
 	if stage == Begun {
 		staged.parent.order.MoveToFront(staged.place)
 	}
 	w := &waiter{who: who, joined: time.Now(), answer: make(chan error, 1), flow: staged.child(who.User)}
 	w.place = w.flow.order.PushBack(w)
-	if stage == New {
-		w.agePlace = t.sheddable.PushBack(w)
+	if byAge != nil {
+		w.byAge, w.agePlace = byAge, byAge.PushBack(w)
 	}
 	t.len++
 	staged.parent.waiters++
@@ -108,11 +116,11 @@ func (t *fairQueue) pop(newest bool) *waiter {
 	return w
 }
 
-func (t *fairQueue) oldestNew() *waiter {
-	if t.sheddable.Len() == 0 {
+func oldestOf(byAge *list.List) *waiter {
+	if byAge.Len() == 0 {
 		return nil
 	}
-	return t.sheddable.Front().Value.(*waiter)
+	return byAge.Front().Value.(*waiter)
 }
 
 func (f *flow) rotate() *flow {
@@ -135,8 +143,8 @@ func (t *fairQueue) remove(w *waiter) {
 	t.len--
 	t.root.byName[w.who.Credential].waiters--
 	w.flow.order.Remove(w.place)
-	if w.agePlace != nil {
-		t.sheddable.Remove(w.agePlace)
+	if w.byAge != nil {
+		w.byAge.Remove(w.agePlace)
 	}
 	for f := w.flow; f.parent != nil && f.order.Len() == 0; f = f.parent {
 		f.parent.order.Remove(f.place)

@@ -44,10 +44,12 @@ type Stage string
 
 // The stages.
 const (
-	// New work is the first request of a command. It alone is shed in an overload.
+	// New work is the first request of a command. It is what an overload sheds.
 	New Stage = "new"
 	// Begun work follows a request that was served.
 	Begun Stage = "begun"
+	// Unforeseen work has begun, but needs something that its first request could not tell. So that could not be shed in its place.
+	Unforeseen Stage = "unforeseen"
 	// Bulk work is a long transfer, which waits behind others as long.
 	Bulk Stage = "bulk"
 	// Download is a long fetch, which waits for its turn however many are ahead.
@@ -92,6 +94,8 @@ type queue struct {
 	reserve reserve
 	spares  spares
 	waiting backlog
+	// meanHold is as in load, but for this key alone.
+	meanHold time.Duration
 	// watched is set while a timer follows the trend of the backlog.
 	watched bool
 }
@@ -120,7 +124,8 @@ func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting in
 	}
 }
 
-// NewSubqueues returns queues that lead into whole, and are each so many sixteenths as wide as it is at the time.
+// NewSubqueues returns queues that lead into whole, and are each so many sixteenths as wide as it is at the time, or
+// as it is when narrow if their own work is slow.
 // Those who wait in them are part of its backlog, so it sheds New work even if the pile is all in front of it.
 func NewSubqueues[K comparable](name string, whole *Queues[struct{}], sixteenths int) *Queues[K] {
 	sub := NewWideningQueues[K](name, whole.permits*sixteenths/16, whole.widest*sixteenths/16, whole.maxWaiting)
@@ -161,7 +166,8 @@ func (l *Queues[K]) hasRoom(at *queue) bool {
 // mayWiden reports whether more callers would only overlap their waits. The measure of that lags behind a burst,
 // so a queue does not widen while one user holds as many permits as it has when narrow.
 func (l *Queues[K]) mayWiden(at *queue) bool {
-	return l.load.meanHold.Load() < int64(quickHold) && at.reserve.users.heldByHog() < l.permits
+	isQuick := max(time.Duration(l.load.meanHold.Load()), at.meanHold) < quickHold
+	return isQuick && at.reserve.users.heldByHog() < l.permits
 }
 
 // count notes that a caller has taken or returned a permit.
@@ -263,7 +269,7 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, from pool, 
 		l.metrics.refused.Inc()
 		return nil, 0, ErrOverloaded
 	}
-	if stage == New && !at.watched {
+	if (stage == New || stage == Unforeseen) && !at.watched {
 		at.watched, at.waiting.trend = true, trend{began: time.Now(), upstream: l.upstream()}
 		time.AfterFunc(reviewInterval, func() { l.watch(key, at) })
 	}
@@ -309,7 +315,11 @@ func (l *Queues[K]) leave(key K, who Caller, from pool, stage Stage, took time.D
 	at := l.queues[key]
 	l.count(at, who, from, -1)
 	isQuickStart := stage == New && took < quickHold // A flood of those must not hide that pushes are slow.
-	if !l.isSubqueue && !isQuickStart {
+	switch {
+	case isQuickStart:
+	case l.isSubqueue:
+		at.meanHold += (min(took, longestHold) - at.meanHold) / holdSamples
+	default:
 		l.load.meanHold.Add((int64(min(took, longestHold)) - l.load.meanHold.Load()) / holdSamples)
 	}
 	l.admitWaiters(at)

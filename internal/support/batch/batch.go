@@ -32,6 +32,9 @@ type Batcher[T interface{ Weight() int }] struct {
 	MaxWaiting, MaxWeight int
 	// Start begins the work of a batch, and must not block. The work ends by calling done.
 	Start func(batch []T, done func())
+	// Abandoned, if set, reports whether an item's caller has left. Such an item is dropped when its turn comes, so a backlog of
+	// them cannot keep out the callers who still wait. It must not block.
+	Abandoned func(T) bool
 
 	mu      sync.Mutex
 	waiting []T
@@ -115,16 +118,29 @@ func (b *Batcher[T]) take() []T {
 	if b.alarm != nil {
 		b.alarm.Stop()
 	}
-	n := 0
-	for weight := 0; n < len(b.waiting) && weight < b.MaxWeight; n++ {
-		weight += b.waiting[n].Weight()
+	batch := b.fill()
+	if len(batch) == 0 {
+		return nil
 	}
-	batch := b.waiting[:n:n]
-	b.waiting, b.began = b.waiting[n:], now
-	if len(b.waiting) == 0 {
+	b.began = now
+	b.running++
+	return batch
+}
+
+// fill removes the oldest items, until those that are still wanted weigh enough.
+func (b *Batcher[T]) fill() []T {
+	seen, kept := 0, 0
+	for weight := 0; seen < len(b.waiting) && weight < b.MaxWeight; seen++ {
+		if item := b.waiting[seen]; b.Abandoned == nil || !b.Abandoned(item) {
+			b.waiting[kept] = item
+			kept++
+			weight += item.Weight()
+		}
+	}
+	batch := b.waiting[:kept:kept]
+	if b.waiting = b.waiting[seen:]; len(b.waiting) == 0 {
 		b.waiting = nil
 	}
-	b.running++
 	return batch
 }
 

@@ -94,6 +94,8 @@ type Budget struct {
 	// working lets one of the request's goroutines at a time wait for a slice.
 	working             sync.Mutex
 	held, kept, counted account
+	// listedBytes is the part of counted that is for CountListing, and has the same lock.
+	listedBytes int64
 	// passing lets the request's goroutines do one large While at a time.
 	passing sync.Mutex
 }
@@ -196,6 +198,14 @@ func (b *Budget) nextSlice(ctx context.Context, worked int64) error {
 	return nil
 }
 
+// MakeWay is called before long work that waits in a queue of its own. See Request.BeforeWait.
+func MakeWay(ctx context.Context) error {
+	if b := from(ctx); b != nil {
+		return b.beforeWait(ctx)
+	}
+	return nil
+}
+
 func (b *Budget) beforeWait(ctx context.Context) error {
 	if b.BeforeWait == nil {
 		return nil
@@ -253,6 +263,27 @@ func Count[N int | int64](ctx context.Context, bytes N) error {
 		return err
 	}
 	return b.take(ctx, &b.counted, int64(bytes))
+}
+
+// CountListing is Count for a listing that has just been read. The request may read several, and keeps only one, so the longest
+// counts. It fails rather than wait, since the memory is taken already: the reads must have a bound of their own.
+func CountListing(ctx context.Context, bytes int) error {
+	b := from(ctx)
+	if b == nil {
+		return nil
+	}
+	a := &b.counted
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	more := int64(bytes) - b.listedBytes
+	switch {
+	case more <= 0 || b.ended.Load():
+	case b.tryDraw(a, more):
+		a.bytes, b.listedBytes = a.bytes+more, int64(bytes)
+	default:
+		return admit.ErrOverloaded
+	}
+	return nil
 }
 
 // Uncount undoes a Count.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,7 +53,7 @@ type Client struct {
 
 // load is what a Client has lately asked of a node, and how that went.
 type load struct {
-	// backlog is the bytes of small packs that the node has yet to confirm.
+	// backlog is the bytes of small packs that the node has yet to confirm, and whose writers no longer wait.
 	backlog atomic.Int64
 	// askedAt is when it was last asked whether it is full, and fullAt when it last was.
 	askedAt, fullAt atomic.Pointer[time.Time]
@@ -93,6 +94,12 @@ func (c *Client) node(id cluster.NodeID) (cluster.Node, error) {
 	default:
 		return node, fmt.Errorf("node %d %w", id, errLeft)
 	}
+}
+
+// mayHedge reports whether a further node may be given the work for which some are late.
+func (c *Client) mayHedge(late ...cluster.Node) bool {
+	isAtFault := func(node cluster.Node) bool { return !c.calls.Healthy(node.Addr) }
+	return slices.ContainsFunc(late, isAtFault) || c.calls.Allowance.Spend(1)
 }
 
 // call makes a call that should be quick, and is safe to repeat.

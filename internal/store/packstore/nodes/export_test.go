@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/admit"
@@ -121,3 +122,18 @@ func HoldSecondChunk(calls *rpc.Server, node *Client) {
 func (d *Disk) ReclaimIfDue(ctx context.Context) error { return d.reclaimIfDue(ctx, false) }
 
 func (d *Disk) Delete(names ...packstore.Name) error { return d.delete(names) }
+
+// HoldPuts has a node store no small pack until ctx ends, and count those that it is sent.
+func HoldPuts(ctx context.Context, calls *rpc.Server, node *Client, sent *atomic.Int64) {
+	calls.Handle(methodPut, func(call context.Context, body []byte) ([]byte, error) {
+		sent.Add(1)
+		<-ctx.Done()
+		return decoded(node.own.put)(call, body)
+	})
+}
+
+// SetBacklog has a client take a node to be as far behind as one may be.
+func SetBacklog(c *Client, id cluster.NodeID) { c.load(id).backlog.Store(maxBacklogBytes) }
+
+// Backlog returns the bytes that a node is behind by.
+func Backlog(c *Client, id cluster.NodeID) int64 { return c.load(id).backlog.Load() }

@@ -61,10 +61,12 @@ func (c *Client) readListed(
 			}
 			return false
 		}
+		c.calls.Allowance.Earn()
 		checksummed, blocks = a.checksummed, checked
 		return true
 	}
-	found, err := rpc.FirstAnswer(ctx, timing, len(sources), callTimeout, start, accept)
+	mayHedge := func(late int) bool { return c.mayHedge(c.catalog.State().Nodes[sources[late]]) }
+	found, err := rpc.FirstAnswer(ctx, timing, len(sources), callTimeout, mayHedge, start, accept)
 	switch {
 	case errors.Is(err, rpc.ErrTooSlow):
 		return nil, nil, c.readFailure(at, append(failures, errSlow))

@@ -19,13 +19,15 @@ type replication struct {
 	layout *layout
 	// send starts getting a durable copy onto a node. That may end after the pack is committed.
 	send func(node cluster.Node, done func(error))
+	// isBehind, if set, has a node passed over for as long as the others are enough.
+	isBehind func(node cluster.Node) bool
 	// hedgeAfter is how long to wait for a quorum before trying a further node as well, and limit,
 	// if set, how long to wait at all.
 	hedgeAfter, limit time.Duration
 
-	tried, confirmed, pending []cluster.Node
-	results                   chan result
-	failures                  []error
+	tried, confirmed, pending, passedOver []cluster.Node
+	results                               chan result
+	failures                              []error
 }
 
 type result struct {
@@ -38,13 +40,19 @@ func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.
 	tries := rpc.NewTries[result](r.maxTries(), r.hedgeAfter, r.limit, errSlow)
 	defer tries.Stop()
 	r.results = tries.Answers
-	r.tried, r.pending, r.confirmed = first, slices.Clone(first), make([]cluster.Node, 0, len(first))
+	defer func() { missedCopies.Add(float64(len(r.passedOver))) }()
+	r.tried, r.pending, r.confirmed = first, make([]cluster.Node, 0, len(first)), make([]cluster.Node, 0, len(first))
 	for _, node := range first {
-		r.start(node)
+		r.offer(node)
+	}
+	for range r.passedOver {
+		r.tryAnother()
 	}
 	for !r.layout.durable(r.confirmed) {
-		if !r.hopeful() && !r.tryAnother() {
-			return nil, r.failure()
+		for !r.hopeful() {
+			if !r.tryAnother() && !r.tryPassedOver(func(string) bool { return true }) {
+				return nil, r.failure()
+			}
 		}
 		switch result, overdue, err := tries.Next(ctx); {
 		case errors.Is(err, errSlow):
@@ -52,11 +60,12 @@ func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.
 		case err != nil:
 			return nil, err
 		case overdue:
-			r.tryAnother()
+			r.hedge()
 		default:
 			r.note(result)
 		}
 	}
+	r.client.calls.Allowance.Earn()
 	return r.holders(), nil
 }
 
@@ -67,7 +76,16 @@ func (r *replication) hopeful() bool {
 
 func (r *replication) maxTries() int { return 3 * r.layout.state.Replicas }
 
+func (r *replication) offer(node cluster.Node) {
+	if r.isBehind != nil && r.isBehind(node) {
+		r.passedOver = append(r.passedOver, node)
+	} else {
+		r.start(node)
+	}
+}
+
 func (r *replication) start(node cluster.Node) {
+	r.pending = append(r.pending, node)
 	r.send(node, func(err error) {
 		if err != nil {
 			missedCopies.Inc()
@@ -76,17 +94,42 @@ func (r *replication) start(node cluster.Node) {
 	})
 }
 
-func (r *replication) tryAnother() bool {
+// untried returns the best node that has yet to be offered the pack.
+func (r *replication) untried() (_ cluster.Node, ok bool) {
 	if len(r.tried) >= r.maxTries() {
-		return false
+		return cluster.Node{}, false
 	}
-	node, ok := r.client.next(r.layout, r.tried, slices.Concat(r.confirmed, r.pending), r.confirmed)
+	return r.client.next(r.layout, r.tried, slices.Concat(r.confirmed, r.pending), r.confirmed)
+}
+
+func (r *replication) tryAnother() bool {
+	node, ok := r.untried()
 	if ok {
 		fallbacks.Inc()
-		r.tried, r.pending = append(r.tried, node), append(r.pending, node)
-		r.start(node)
+		r.tried = append(r.tried, node)
+		r.offer(node)
 	}
 	return ok
+}
+
+// tryPassedOver sends the pack after all to one node that is behind, if any suits.
+func (r *replication) tryPassedOver(suits func(addr string) bool) bool {
+	at := slices.IndexFunc(r.passedOver, func(node cluster.Node) bool { return suits(node.Addr) })
+	if at >= 0 {
+		r.start(r.passedOver[at])
+		r.passedOver = slices.Delete(r.passedOver, at, at+1)
+	}
+	return at >= 0
+}
+
+// hedge is for a quorum that is overdue.
+func (r *replication) hedge() {
+	if _, hasOther := r.untried(); !hasOther && len(r.passedOver) == 0 || !r.client.mayHedge(r.pending...) {
+		return
+	}
+	if !r.tryAnother() {
+		r.tryPassedOver(r.client.calls.Alive)
+	}
 }
 
 func (r *replication) note(result result) {

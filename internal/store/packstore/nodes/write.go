@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// maxBacklogBytes bounds the small packs that one node may be behind by (I7). Past it the node
-	// misses packs, and repair brings them later.
+	// maxBacklogBytes bounds the small packs that one node may be behind by (I7). Past it the node misses those that can be
+	// durable without it, and repair brings them later. A copy that a writer still waits for is bounded by that writer's admission.
 	maxBacklogBytes = 32 << 20
 	// putOverheadBytes is added to the size of each, which bounds their number too.
 	putOverheadBytes = 8 << 10
@@ -113,20 +114,51 @@ func (w *writer) finish() {
 // put writes a small pack with one call to each node.
 func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
 	req := request{name: name, size: int64(len(data)), ofRestore: packstore.IsRestore(ctx)}.encodeWithBlocks(data)
-	cost := int64(len(req) + putOverheadBytes)
+	copies := unconfirmed{bytes: int64(len(req) + putOverheadBytes)}
+	defer copies.outliveWriter()
 	limit := timeouts.Stretched(callTimeout)
 	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: limit}
+	r.isBehind = func(node cluster.Node) bool { return c.load(node.ID).backlog.Load()+copies.bytes > maxBacklogBytes }
 	r.send = func(node cluster.Node, done func(error)) {
 		load := c.load(node.ID)
-		sent := func(_ []byte, err error) {
-			load.backlog.Add(-cost)
+		copies.add(load)
+		c.calls.Start(node.Addr, methodPut, req, func(_ []byte, err error) {
+			copies.remove(load)
 			done(c.learn(ctx, node, err))
-		}
-		if load.backlog.Add(cost) > maxBacklogBytes {
-			sent(nil, errSlow)
-			return
-		}
-		c.calls.Start(node.Addr, methodPut, req, sent)
+		})
 	}
 	return r.run(ctx, c.extend(r.layout, nil, r.layout.state.Replicas))
+}
+
+// unconfirmed is the copies of one small pack that are on their way. Once its writer has gone on, they are their nodes' backlogs.
+type unconfirmed struct {
+	bytes int64
+
+	mu        sync.Mutex
+	nodes     []*load
+	isBacklog bool
+}
+
+func (u *unconfirmed) add(node *load) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.nodes = append(u.nodes, node)
+}
+
+func (u *unconfirmed) remove(node *load) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.nodes = slices.DeleteFunc(u.nodes, func(l *load) bool { return l == node })
+	if u.isBacklog {
+		node.backlog.Add(-u.bytes)
+	}
+}
+
+func (u *unconfirmed) outliveWriter() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.isBacklog = true
+	for _, node := range u.nodes {
+		node.backlog.Add(u.bytes)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -24,7 +25,8 @@ import (
 // asked for itself, the calls would grow with gateways times shards. So in a large cluster each kind of question about a
 // repository goes to one gateway, its aggregator. That asks the shards in rounds, each for all who were waiting when it began (I4).
 //
-// An aggregator only saves calls. If it fails, or cannot reach some shard, a gateway asks the shards itself.
+// An aggregator only saves calls. If it is silent, or cannot reach some shard, a gateway asks the shards itself. One that is late is
+// waited for, since it is most often waiting for a shard that could not bear to be asked by everyone.
 const (
 	methodAllChanges  rpc.Method = "refs.all_changes"
 	methodAllLabelled rpc.Method = "refs.all_labelled"
@@ -96,31 +98,61 @@ func (r *rangeRequest) fields(c *message.Codec) {
 
 func encodeRange(r refstore.Range) []byte { return message.Encode((&rangeRequest{Range: r}).fields) }
 
-func (c *Client) askAggregator(ctx context.Context, topic uint64, m rpc.Method, request message.Fields) (*proto.Page, bool) {
+// errAskShards means that no aggregator will answer, and the gateway is to ask the shards itself. A small cluster has none.
+var errAskShards = errors.New("no aggregator has answered")
+
+func (c *Client) askAggregator(ctx context.Context, topic uint64, m rpc.Method, request message.Fields) (*proto.Page, error) {
 	page := new(proto.Page)
 	return page, c.callAggregator(ctx, topic, m, request, page.Fields)
 }
 
-// callAggregator reports whether the aggregator of a topic has answered. A small cluster has none.
-func (c *Client) callAggregator(ctx context.Context, topic uint64, m rpc.Method, request, reply message.Fields) bool {
+// callAggregator asks the first aggregator of a topic that is not silent.
+func (c *Client) callAggregator(ctx context.Context, topic uint64, m rpc.Method, request, reply message.Fields) error {
 	gateways := c.aggregators()
+	if gateways == nil {
+		return errAskShards
+	}
+	ctx, cancel := context.WithTimeout(ctx, conn.LengthyPatience())
+	defer cancel()
 	for i := range uint64(min(len(gateways), relaysTried)) {
-		if addr := gateways[(topic+i)%uint64(len(gateways))].Addr; c.Calls.Alive(addr) {
-			ctx, cancel := context.WithTimeout(ctx, timeouts.ShardDown)
-			defer cancel()
-			ctx, stop := rpc.WhileHealthy(ctx, c.Calls.Alive, addr, timeouts.Failover)
-			defer stop()
-			return c.callRelay(ctx, c.Calls.CallBulk, addr, m, message.Encode(request), reply) == nil
+		addr := gateways[(topic+i)%uint64(len(gateways))].Addr
+		if !c.Calls.AliveWithin(addr, timeouts.Failover) {
+			continue
+		}
+		err := c.callWhileHeard(ctx, c.Calls.CallBulk, addr, m, message.Encode(request), reply)
+		_, hasAnswered := errors.AsType[*rpc.HandlerError](err)
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(ctx.Err(), context.Canceled):
+			return conn.Unanswered(ctx)
+		case errors.Is(err, admit.ErrOverloaded), ctx.Err() != nil:
+			return errLate
+		case hasAnswered:
+			return errAskShards
 		}
 	}
-	return false
+	return errAskShards
 }
 
-func (c *Client) askAboutRange(ctx context.Context, m rpc.Method, req rangeRequest) (*proto.Page, bool) {
+func (c *Client) askAboutRange(ctx context.Context, m rpc.Method, req rangeRequest) (*proto.Page, error) {
 	if c.aggregators() == nil {
-		return nil, false
+		return nil, errAskShards
 	}
 	return c.askAggregator(ctx, xxhash.Sum64(encodeRange(req.Range)), m, req.fields)
+}
+
+// aggregating has a handler tell a shard that is out of its reach, as soon as it knows that, from one that is late.
+func (c *Client) aggregating(handle rpc.Handler) rpc.Handler {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		ctx, stop := unless(ctx, c.lacksAShard)
+		defer stop()
+		reply, err := handle(ctx, body)
+		if errors.Is(err, refstore.ErrUnavailable) && !c.hasShardDown() {
+			err = errLate
+		}
+		return reply, err
+	}
 }
 
 func (c *Client) roundRest() time.Duration {
@@ -190,10 +222,18 @@ func (c *Client) listWhole(r refstore.Range) (*proto.Page, error) {
 }
 
 func (c *Client) serveAllLabelled(ctx context.Context, body []byte) ([]byte, error) {
-	var q proto.LabelQuery
-	if err := message.Decode(slices.Clone(body), q.Fields); err != nil { // A round may outlast this call.
+	var asked aggregatedQuery
+	if err := message.Decode(slices.Clone(body), asked.fields); err != nil { // A round may outlast this call.
 		return nil, err
 	}
-	found, err := c.labelledAtShards(ctx, q.LabelQuery, c.roundRest())
+	q := asked.LabelQuery.LabelQuery
+	if q.Limit > maxSmallLimit {
+		leave, err := awaitTurn(ctx, c.labelQueuesFor(q).others, asked.caller)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+	}
+	found, err := c.labelledAtShards(ctx, q, c.roundRest())
 	return c.relayReply((&proto.Page{Labelled: [][]refstore.Labelled{found}}).Fields), err
 }

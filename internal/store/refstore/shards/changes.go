@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"errors"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -22,10 +23,12 @@ func (c *Client) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]refstore.Entry, refstore.Checkpoint, error) {
 	place, aggregated := since.(logPlace)
-	switch page, answered := c.askAboutRange(ctx, methodAllChanges, rangeRequest{Range: r, since: place}); {
-	case answered && (page.Delta || since == nil):
+	switch page, err := c.askAboutRange(ctx, methodAllChanges, rangeRequest{Range: r, since: place}); {
+	case err == nil && (page.Delta || since == nil):
 		return page.Entries, logPlace{page.Digest, page.Rev}, nil
-	case answered || aggregated:
+	case err != nil && !errors.Is(err, errAskShards):
+		return nil, nil, err
+	case err == nil || aggregated:
 		return nil, nil, refstore.ErrTooOld
 	}
 	from, _ := since.(checkpoint)

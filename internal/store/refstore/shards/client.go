@@ -31,8 +31,7 @@ type Client struct {
 	gateways      cluster.Memo[[]cluster.Node]
 	aggregates    *otter.Cache[string, *aggregate]
 
-	// A query that can do without a shard shares no trip with those that wait for it.
-	labelCalls, partialLabelCalls batch.Batcher[*labelCall]
+	labels, partialLabels *labelQueues
 }
 
 var _ interface {
@@ -46,15 +45,8 @@ func NewClient(calls conn.Caller, catalog cluster.Source) *Client {
 	c := &Client{Pool: pool, Watcher: watch.NewWatcher(pool)}
 	c.routes.Store(&routes{state: new(cluster.State)})
 	c.aggregates = otter.Must(&otter.Options[string, *aggregate]{MaximumSize: maxAggregates})
-	c.labelCalls, c.partialLabelCalls = c.newLabelBatcher(), c.newLabelBatcher()
+	c.labels, c.partialLabels = c.newLabelQueues(), c.newLabelQueues()
 	return c
-}
-
-func (c *Client) newLabelBatcher() batch.Batcher[*labelCall] {
-	return batch.Batcher[*labelCall]{
-		MaxInFlight: labelCallsInFlight, MaxWaiting: maxLabelQueries, MaxWeight: labelQueriesPerCall,
-		Start: batch.InBackground(c.answerLabelCalls),
-	}
 }
 
 func (c *Client) shard(id cluster.ShardID) *shard {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -27,23 +26,21 @@ var errLongListing = errors.New("the listing is too long to share a scan")
 
 // readAtAggregator reports whether it has answered some queries.
 func (c *Client) readAtAggregator(ctx context.Context, queries []refstore.Query) ([]refstore.Result, bool) {
-	if !c.suitsAggregator(queries) {
+	if !c.suitsAggregator(queries) || c.hasShardDown() { // An aggregator answers for all the shards or for none.
 		return nil, false
-	}
-	// An aggregator answers for all the shards or for none. If one is down, there must be time left to ask the others.
-	if deadline, ok := ctx.Deadline(); ok {
-		half, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-		ctx = half
 	}
 	var reply proto.ReadReply
 	request := proto.ReadRequest(queries)
-	if !c.callAggregator(ctx, uint64(queries[0].Key.Repo), methodRelay, request.Fields, reply.Fields) || len(reply) != len(queries) {
+	err := c.callAggregator(ctx, uint64(queries[0].Key.Repo), methodRelay, request.Fields, reply.Fields)
+	if errors.Is(err, errAskShards) || err == nil && len(reply) != len(queries) {
 		return nil, false
 	}
 	results := make([]refstore.Result, len(queries))
-	for i, answer := range reply {
-		results[i] = answer.Result
+	for i := range results {
+		results[i].Err = err
+		if err == nil {
+			results[i] = reply[i].Result
+		}
 		results[i].Key = queries[i].Key
 	}
 	return results, true

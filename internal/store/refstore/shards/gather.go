@@ -1,7 +1,9 @@
 package shards
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -9,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -32,7 +35,7 @@ type partialResult struct {
 // do. If it is in none, all the shards are asked again.
 func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, chan<- partialResult)) ([]partialResult, error) {
 	limit := timeouts.Stretched(timeouts.ShardCall)
-	if r.Partial {
+	if leavesOutSlow(r) {
 		limit = timeouts.Partial
 	}
 	deadline := time.Now().Add(limit)
@@ -44,7 +47,7 @@ func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, 
 		if err == nil && time.Now().Before(deadline) && wait.For(ctx, backoff(try+1)) {
 			continue
 		}
-		if r.Partial {
+		if leavesOutSlow(r) || r.Partial && !errors.Is(err, admit.ErrOverloaded) {
 			return results, refstore.ErrPartial
 		}
 		if err == nil {
@@ -53,6 +56,9 @@ func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, 
 		return nil, err
 	}
 }
+
+// leavesOutSlow is false of a range that is asked for all the time. Each of its many callers would ask the slow shard by other means.
+func leavesOutSlow(r refstore.Range) bool { return r.Partial && !r.Cached }
 
 // shardsToAsk are all of them, except at the first try for a range that lies in one slot.
 func (c *Client) shardsToAsk(r refstore.Range, try int) map[*shard]bool {
@@ -73,28 +79,47 @@ func (c *Client) gatherOnce(
 	for s := range waiting {
 		ask(s, answers)
 	}
-	covered := slotsOutside(r)
+	covered, recheck := slotsOutside(r), minPartialWait
 	for len(waiting) > 0 && covered.Len() < cluster.Slots {
 		var timeout <-chan time.Time
-		if r.Partial {
+		if leavesOutSlow(r) {
 			timeout = time.After(partialWait(waiting, deadline))
+		} else if r.Partial {
+			timeout = time.After(recheck)
 		}
 		select {
 		case a := <-answers:
 			delete(waiting, a.shard)
 			if a.err != nil {
-				err = a.err
+				if !errors.Is(err, admit.ErrOverloaded) {
+					err = a.err
+				}
+				if r.Partial {
+					err = a.shard.markIfLate(err)
+				}
 				continue
 			}
 			a.slots = covered.AddAll(&a.page.Slots)
 			results = append(results, a)
 		case <-timeout:
-			return results, false, errUnanswered
+			if leavesOutSlow(r) || c.areAllDown(waiting) {
+				return results, false, cmp.Or(err, errUnanswered)
+			}
+			recheck = min(2*recheck, timeouts.Failover/2)
 		case <-ctx.Done():
-			return results, false, conn.Unanswered(ctx)
+			return results, false, c.markIfNoneDown(conn.Unanswered(ctx))
 		}
 	}
 	return results, covered.Len() == cluster.Slots, err
+}
+
+func (c *Client) areAllDown(shards map[*shard]bool) bool {
+	for s := range shards {
+		if !c.Down(s.ID) {
+			return false
+		}
+	}
+	return true
 }
 
 // slotsOutside returns the slots that can hold no key of a range, whose shards need not be up.

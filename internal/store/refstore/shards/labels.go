@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,6 +15,9 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/batch"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/trace"
 )
@@ -23,8 +27,11 @@ const (
 	labelQueriesPerCall, labelCallsInFlight, maxLabelQueries = 128, 4, 1 << 14
 	// minDepth is how many refs of a group each shard is first asked for, beside twice its share of the limit.
 	minDepth = 8
-	// maxSmallLimit is the highest limit of the queries that share a call freely.
-	maxSmallLimit = 512
+	// maxSmallLimit is the highest limit of the queries that share calls. Each longer one has calls of its own, and credentials take
+	// turns at those. One may have half of the longQueries that are in flight.
+	maxSmallLimit, longQueries, maxLongWaiting = 512, 4, 4096
+	// labelledBytes is about the memory that a listing takes for each ref, beside its name and its record.
+	labelledBytes = 384
 )
 
 // labelCall is one caller's query, which waits to share a trip with others.
@@ -33,39 +40,113 @@ type labelCall struct {
 	done  chan struct{}
 	found []refstore.Labelled
 	err   error
+	// left is set once the caller waits no more.
+	left atomic.Bool
 }
 
-// Weight has a query for many refs end its batch, so that no answer outgrows a message.
-func (c *labelCall) Weight() int {
-	if c.query.Limit > maxSmallLimit {
-		return labelQueriesPerCall
+func (*labelCall) Weight() int { return 1 }
+
+// labelQueues is where the queries wait that do, or do not, go without a shard that is down. The two kinds share nothing, so that
+// none waits for such a shard needlessly.
+type labelQueues struct {
+	calls batch.Batcher[*labelCall]
+	// Long queries wait in own, or in others' if this node is their aggregator.
+	own, others *admit.CappedQueue
+}
+
+func (c *Client) newLabelQueues() *labelQueues {
+	return &labelQueues{
+		calls: batch.Batcher[*labelCall]{
+			MaxInFlight: labelCallsInFlight, MaxWaiting: maxLabelQueries, MaxWeight: labelQueriesPerCall,
+			Start: batch.InBackground(c.answerLabelCalls), Abandoned: func(call *labelCall) bool { return call.left.Load() },
+		},
+		own:    admit.NewCappedQueue("long_listing", admit.New, longQueries, longQueries/2, maxLongWaiting),
+		others: admit.NewCappedQueue("aggregated_listing", admit.New, longQueries, longQueries/2, maxLongWaiting),
 	}
-	return 1
+}
+
+func (c *Client) labelQueuesFor(q refstore.LabelQuery) *labelQueues {
+	if q.Partial {
+		return c.partialLabels
+	}
+	return c.labels
+}
+
+// aggregatedQuery is a query as its aggregator gets it.
+type aggregatedQuery struct {
+	proto.LabelQuery
+	// caller is set if it is long.
+	caller admit.Caller
+}
+
+func (q *aggregatedQuery) fields(c *message.Codec) {
+	q.Fields(c)
+	message.Text(c, 20, &q.caller.Credential)
+	message.Text(c, 21, &q.caller.User)
 }
 
 // Labelled implements refstore.Store.
 func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
 	defer trace.Of(ctx).Stage("owner_tables", time.Now())
+	if q.Limit <= maxSmallLimit {
+		return c.labelled(ctx, q, admit.Caller{})
+	}
+	if err := budget.MakeWay(ctx); err != nil {
+		return nil, err
+	}
+	leave, err := awaitTurn(ctx, c.labelQueuesFor(q).own, budget.CallerOf(ctx))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	found, short := c.labelled(ctx, q, budget.CallerOf(ctx))
+	bytes := 0
+	for _, ref := range found {
+		bytes += labelledBytes + 2*len(ref.Key.Name) + len(ref.Value)
+	}
+	if err := budget.CountListing(ctx, bytes); err != nil {
+		return nil, err
+	}
+	return found, short
+}
+
+// awaitTurn calls it an overload, and no outage, if a long query's time runs out in the queue.
+func awaitTurn(ctx context.Context, queue *admit.CappedQueue, who admit.Caller) (leave func(), err error) {
+	if leave, err = queue.Enter(ctx, who); errors.Is(err, context.DeadlineExceeded) {
+		err = admit.ErrOverloaded
+	}
+	return leave, err
+}
+
+func (c *Client) labelled(ctx context.Context, q refstore.LabelQuery, who admit.Caller) ([]refstore.Labelled, error) {
 	if q.Partial && c.lacksAShard() {
 		return c.labelledAtShards(ctx, q, 0)
 	}
-	page, answered := c.askAggregator(ctx, uint64(q.Repo), methodAllLabelled, (&proto.LabelQuery{LabelQuery: q}).Fields)
-	if answered && len(page.Labelled) == 1 {
+	page, err := c.askAggregator(ctx, uint64(q.Repo), methodAllLabelled, (&aggregatedQuery{proto.LabelQuery{LabelQuery: q}, who}).fields)
+	switch {
+	case err == nil && len(page.Labelled) == 1:
 		return page.Labelled[0], nil
+	case err == nil, errors.Is(err, errAskShards):
+		return c.labelledAtShards(ctx, q, 0)
 	}
-	return c.labelledAtShards(ctx, q, 0)
+	return nil, err
 }
 
 // labelledAtShards waits out a rest since the last trip, unless a whole call's worth of queries is waiting.
 func (c *Client) labelledAtShards(ctx context.Context, q refstore.LabelQuery, rest time.Duration) ([]refstore.Labelled, error) {
-	calls := &c.labelCalls
-	if q.Partial {
-		calls = &c.partialLabelCalls
+	if q.Limit > maxSmallLimit {
+		found, err := c.findLabelled(ctx, proto.LabelRequest{c.forShards(q)})
+		if found == nil {
+			return nil, err
+		}
+		return found[0], err
 	}
+	calls := &c.labelQueuesFor(q).calls
 	if calls.Backlog()+1 >= labelQueriesPerCall {
 		rest = 0
 	}
 	call := &labelCall{query: q, done: make(chan struct{})}
+	defer call.left.Store(true)
 	if !calls.AddUnhurried(call, rest) {
 		return nil, errTooManyReaders
 	}
@@ -73,17 +154,21 @@ func (c *Client) labelledAtShards(ctx context.Context, q refstore.LabelQuery, re
 	case <-call.done:
 		return call.found, call.err
 	case <-ctx.Done():
-		return nil, conn.Unanswered(ctx)
+		return nil, c.markIfNoneDown(conn.Unanswered(ctx))
 	}
+}
+
+func (c *Client) forShards(q refstore.LabelQuery) proto.LabelQuery {
+	shards := max(len(c.Catalog.State().Shards), 1)
+	return proto.LabelQuery{LabelQuery: q, Depth: min(minDepth+2*q.Limit/shards, q.Limit)}
 }
 
 // answerLabelCalls asks once for each distinct query of a batch.
 func (c *Client) answerLabelCalls(calls []*labelCall) {
 	var req proto.LabelRequest
-	shards := max(len(c.Catalog.State().Shards), 1)
 	places, placeOf := make([]int, len(calls)), map[string]int{}
 	for i, call := range calls {
-		q := proto.LabelQuery{LabelQuery: call.query, Depth: min(minDepth+2*call.query.Limit/shards, call.query.Limit)}
+		q := c.forShards(call.query)
 		encoded := string(message.Encode(q.Fields))
 		if _, asked := placeOf[encoded]; !asked {
 			placeOf[encoded], req = len(req), append(req, q)
@@ -92,7 +177,7 @@ func (c *Client) answerLabelCalls(calls []*labelCall) {
 	}
 	var found [][]refstore.Labelled
 	err := panics.Guard(func() (err error) {
-		found, err = c.findLabelled(req)
+		found, err = c.findLabelled(context.Background(), req)
 		return err
 	})
 	for i, call := range calls {
@@ -106,12 +191,13 @@ func (c *Client) answerLabelCalls(calls []*labelCall) {
 
 // findLabelled asks every shard. It asks once more, to the full depth, if some shard may have held back a ref that belongs
 // in an answer.
-func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, error) {
-	ctx, cancel := context.WithCancel(context.Background())
+func (c *Client) findLabelled(ctx context.Context, req proto.LabelRequest) ([][]refstore.Labelled, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body := message.Encode(req.Fields)
+	m, body := proto.MethodLabelled, message.Encode(req.Fields)
+	m.Bulk = req[0].Limit > maxSmallLimit
 	results, err := c.gather(ctx, refstore.Range{Partial: req[0].Partial}, func(s *shard, answers chan<- partialResult) {
-		s.askForPart(ctx, proto.MethodLabelled, body, answers)
+		s.askForPart(ctx, m, body, answers)
 	})
 	if err != nil && !errors.Is(err, refstore.ErrPartial) {
 		return nil, err
@@ -132,7 +218,7 @@ func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, er
 		}
 	}
 	if !settled {
-		return c.findLabelled(req)
+		return c.findLabelled(ctx, req)
 	}
 	return found, err
 }

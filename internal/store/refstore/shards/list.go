@@ -25,9 +25,12 @@ func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.
 		return c.listShards(ctx, r)
 	}
 	return func(yield func(refstore.Entry, error) bool) {
-		page, answered := c.askAboutRange(ctx, m, req)
-		if !answered {
+		page, err := c.askAboutRange(ctx, m, req)
+		if errors.Is(err, errAskShards) {
 			c.listShards(ctx, r)(yield)
+			return
+		} else if err != nil {
+			yield(refstore.Entry{}, err)
 			return
 		}
 		for _, e := range page.Entries {

@@ -3,6 +3,7 @@ package shards
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
@@ -22,6 +23,8 @@ type mergePart struct {
 	answer     proto.MergeAnswer
 	err        error
 	answered   chan<- *mergePart
+	// left is set once the caller waits no more.
+	left *atomic.Bool
 }
 
 func (p *mergePart) Weight() int { return proto.MergeBytes(p.Merge) }
@@ -40,8 +43,10 @@ func (c *Client) Merge(ctx context.Context, merges ...refstore.Merge) []refstore
 			time.AfterFunc(backoff(p.try), func() { s.enqueueMerge(p) })
 		}
 	}
+	left := new(atomic.Bool)
+	defer left.Store(true)
 	for i, m := range merges {
-		send(&mergePart{Merge: m, place: i, answered: answered})
+		send(&mergePart{Merge: m, place: i, answered: answered, left: left})
 	}
 	began, deadline, recheck := time.Now(), refstore.DeadlineOf(ctx).Begin(), time.NewTicker(recheckEvery)
 	defer recheck.Stop()
@@ -83,12 +88,12 @@ func (c *Client) Merge(ctx context.Context, merges ...refstore.Merge) []refstore
 func (s *shard) outcomeOf(p *mergePart) (_ refstore.Merged, again bool) {
 	switch {
 	case p.err != nil:
-		return refstore.Merged{Err: p.err}, false
+		return refstore.Merged{Err: s.markIfLate(p.err)}, false
 	case p.answer.Verdict == proto.Moved:
 		s.client.redirect(p.Family.Slot(), p.answer.Peer)
 		return refstore.Merged{Err: errBetweenOwners}, true
 	case p.answer.Verdict == proto.Busy:
-		return refstore.Merged{Err: errUnanswered}, true
+		return refstore.Merged{Err: errTooManyReaders}, true
 	case p.answer.Verdict == proto.Conflict:
 		return refstore.Merged{Held: p.answer.Held, Err: refstore.ErrSetFull}, false
 	}
@@ -106,6 +111,7 @@ func (s *shard) enqueueMerge(p *mergePart) {
 func newMergeBatcher(s *shard) batch.Batcher[*mergePart] {
 	return batch.Batcher[*mergePart]{
 		MaxInFlight: batch.PipelineDepth, MaxWaiting: conn.MaxReaders, MaxWeight: mergeBytes, Start: batch.InBackground(s.merge),
+		Abandoned: func(p *mergePart) bool { return p.left.Load() },
 	}
 }
 

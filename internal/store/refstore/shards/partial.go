@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
@@ -28,9 +29,33 @@ func (c *Client) awaitsOnlyDown(results []refstore.Result) bool {
 	})
 }
 
-// isOnlyLate reports whether a part has failed though its shard is up. The caller is to try again, and not to do without it.
-func (c *Client) isOnlyLate(p *readPart) bool {
-	return errors.Is(p.err, refstore.ErrUnavailable) && !errors.Is(p.err, errDown) && !c.Down(p.shard)
+// markIfLate adds admit.ErrOverloaded to the error of a call that has failed though its shard is up. The caller is then not to do
+// without the shard.
+func (s *shard) markIfLate(err error) error {
+	ranOut := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrUnknown)
+	if !ranOut || errors.Is(err, errDown) || errors.Is(err, admit.ErrOverloaded) || s.client.Down(s.ID) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", admit.ErrOverloaded, err)
+}
+
+// markIfNoneDown is markIfLate for a call to every shard, whose caller's own time may have run out.
+func (c *Client) markIfNoneDown(err error) error {
+	if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, admit.ErrOverloaded) || c.hasShardDown() {
+		return err
+	}
+	return fmt.Errorf("%w: %w", admit.ErrOverloaded, err)
+}
+
+// unless returns a context for a call that is most often quick. If it is not, the context ends once something is found to be so.
+func unless(ctx context.Context, isSo func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	watch := panics.AfterFunc(timeouts.Failover, func() {
+		for !isSo() && wait.For(ctx, timeouts.Failover/2) {
+		}
+		cancel()
+	})
+	return ctx, func() { watch.Stop(); cancel() }
 }
 
 // cancelOnceDown watches the shard of a slot until ctx ends, or the timer is stopped.
@@ -80,8 +105,14 @@ func (c *Client) askPeers(ctx context.Context, queries []refstore.Query, results
 }
 
 func (c *Client) lacksAShard() bool {
+	return c.anyShard(func(id cluster.ShardID) bool { return c.Shard(id).Unreachable() })
+}
+
+func (c *Client) hasShardDown() bool { return c.anyShard(c.Down) }
+
+func (c *Client) anyShard(is func(cluster.ShardID) bool) bool {
 	for id := range c.Catalog.State().Shards {
-		if c.Shard(id).Unreachable() {
+		if is(id) {
 			return true
 		}
 	}

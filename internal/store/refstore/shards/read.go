@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -39,7 +40,7 @@ const (
 var (
 	errMoved          = errors.New("the slot has moved")
 	errUnanswered     = fmt.Errorf("%w: no answer in time", refstore.ErrUnavailable)
-	errTooManyReaders = fmt.Errorf("%w: too many reads are waiting for it", refstore.ErrUnavailable)
+	errTooManyReaders = fmt.Errorf("%w: %w: too many reads are waiting for it", admit.ErrOverloaded, refstore.ErrUnavailable)
 )
 
 // readCall is one call of Read. The shards share nothing with it but its parts, so it can leave early.
@@ -51,6 +52,8 @@ type readCall struct {
 	pending  int
 	// direct is set at a relay, whose own reads must go straight to the shard.
 	direct bool
+	// left is set once the caller waits no more.
+	left atomic.Bool
 }
 
 // readPart is the queries of a call that go to one shard.
@@ -91,6 +94,7 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 		client: c, queries: queries, direct: direct,
 		began: time.Now(), answered: make(chan *readPart, len(queries)),
 	}
+	defer call.left.Store(true)
 	var recheck <-chan time.Time
 	isPartial, deadline := len(queries) > 0 && queries[0].Partial, refstore.DeadlineOf(ctx)
 	if isPartial || deadline.Passed() || deadline.Waited() > recheckEvery {
@@ -107,8 +111,8 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 			}
 		case part := <-call.answered:
 			call.pending--
-			if isPartial && c.isOnlyLate(part) {
-				part.err = fmt.Errorf("%w: %w", admit.ErrOverloaded, part.err)
+			if isPartial {
+				part.err = c.shard(part.shard).markIfLate(part.err)
 			}
 			if t := trace.Of(ctx); t.Listens() {
 				t.Call("read", c.shard(part.shard).Describe(), call.began)
@@ -120,9 +124,13 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 			for len(call.answered) > 0 {
 				(<-call.answered).collect(results)
 			}
+			unanswered := conn.Unanswered(ctx)
+			if time.Since(call.began) > timeouts.ShardDown {
+				unanswered = c.markIfNoneDown(unanswered)
+			}
 			for i := range results {
 				if errors.Is(results[i].Err, errUnanswered) {
-					results[i].Err = conn.Unanswered(ctx)
+					results[i].Err = unanswered
 				}
 			}
 			return results
@@ -259,7 +267,7 @@ type asker func(context.Context, []refstore.Query) ([]refstore.Result, error)
 func newReadBatcher(ask asker) batch.Batcher[*readPart] {
 	return batch.Batcher[*readPart]{
 		MaxInFlight: batch.PipelineDepth, MaxWaiting: conn.MaxReaders, MaxWeight: readKeys,
-		Start: batch.InBackground(ask.read),
+		Start: batch.InBackground(ask.read), Abandoned: func(p *readPart) bool { return p.call.left.Load() },
 	}
 }
 

@@ -3,15 +3,18 @@ package shards
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -65,24 +68,38 @@ func (s *shard) pickRelays() (addrs []string) {
 	return addrs
 }
 
-// askByRelay is ask through a relay. A relay is most often late because the leader is busy, and would be swamped if every gateway
-// then called it. So the hedge goes to another relay. The shard is asked only if both fail, or an election's time has passed.
+// askByRelay is ask through a relay. A relay is most often late because the leader is busy, and that would be swamped if every gateway
+// then called it. So the shard is asked only if the relays are silent, or cannot reach it.
 func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
-	addrs := s.pickRelays()
+	c, addrs := s.client, s.pickRelays()
 	if len(addrs) == 0 {
 		return s.ask(ctx, queries)
 	}
-	brief, cancel := context.WithTimeout(ctx, timeouts.Quorum)
-	defer cancel()
-	reply, err := rpc.Hedge(brief, &s.client.relayTiming, len(addrs), func(ctx context.Context, try int) (reply proto.ReadReply, err error) {
-		err = s.client.callRelay(ctx, s.client.Calls.Call, addrs[try], methodRelay, proto.EncodeQueries(queries), reply.Fields)
+	answered := s.Await()
+	defer answered()
+	var isLate atomic.Bool
+	mayHedge := func(late int) bool { return !c.Calls.Healthy(addrs[late]) || c.Allowance.Spend(1) }
+	reply, err := rpc.HedgeIf(ctx, &c.relayTiming, len(addrs), mayHedge, func(ctx context.Context, try int) (reply proto.ReadReply, err error) {
+		if isLate.Load() {
+			return nil, errLate
+		}
+		err = c.callWhileHeard(ctx, c.Calls.Call, addrs[try], methodRelay, proto.EncodeQueries(queries), reply.Fields)
+		if errors.Is(err, admit.ErrOverloaded) {
+			isLate.Store(true)
+		}
 		return reply, err
 	})
-	if err != nil {
-		return s.ask(ctx, queries)
+	switch {
+	case err == nil:
+		return s.results(queries, reply)
+	case isLate.Load(), ctx.Err() != nil:
+		return nil, errLate
 	}
-	return s.results(queries, reply)
+	return s.ask(ctx, queries)
 }
+
+// errLate is for a call that another gateway made for this one, to shards that are up.
+var errLate = fmt.Errorf("%w: %w: no answer in time", admit.ErrOverloaded, refstore.ErrUnavailable)
 
 // peersTried is how many gateways are asked to read for one that cannot.
 const peersTried = 3
@@ -111,11 +128,18 @@ func (c *Client) readByPeer(ctx context.Context, queries []refstore.Query) []ref
 	return results
 }
 
+// sender is a Call or a CallBulk.
+type sender func(context.Context, string, rpc.Method, []byte) ([]byte, error)
+
+// callWhileHeard is callRelay, but gives up on a gateway that falls silent.
+func (c *Client) callWhileHeard(ctx context.Context, call sender, addr string, m rpc.Method, request []byte, reply message.Fields) error {
+	ctx, stop := unless(ctx, func() bool { return !c.Calls.AliveWithin(addr, timeouts.Failover) })
+	defer stop()
+	return c.callRelay(ctx, call, addr, m, request, reply)
+}
+
 // callRelay asks another gateway, and learns of the watermarks that the shards have told it.
-func (c *Client) callRelay(
-	ctx context.Context, call func(context.Context, string, rpc.Method, []byte) ([]byte, error),
-	addr string, m rpc.Method, request []byte, reply message.Fields,
-) error {
+func (c *Client) callRelay(ctx context.Context, call sender, addr string, m rpc.Method, request []byte, reply message.Fields) error {
 	encoded, err := call(ctx, addr, m, request)
 	if err != nil {
 		return err
@@ -125,6 +149,7 @@ func (c *Client) callRelay(
 		return err
 	}
 	c.Learn(h.Epoch, h.Policy)
+	c.Allowance.Earn()
 	return message.Decode(body, reply)
 }
 
@@ -134,12 +159,15 @@ func (c *Client) relayReply(body message.Fields) (out proto.Response) {
 	return out
 }
 
-// serveRelay reads for another gateway.
+// serveRelay reads for another gateway. It fails as soon as it cannot reach a shard, so that the gateway has time to try for itself.
 func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	var queries proto.ReadRequest
 	err := message.Decode(req, queries.Fields)
 	if err != nil {
 		return nil, err
+	}
+	for i := range queries {
+		queries[i].Partial = true
 	}
 	reply := make(proto.ReadReply, len(queries))
 	for i, result := range c.read(ctx, queries, true) {
@@ -152,9 +180,9 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 // ServeRelays has this node read and watch on behalf of other gateways.
 func (c *Client) ServeRelays(calls *rpc.Server) {
 	calls.Handle(methodRelay, c.serveRelay)
-	calls.Handle(methodAllChanges, c.aboutRange(c.allChanges))
-	calls.Handle(methodAllListed, c.aboutRange(c.allListed))
-	calls.Handle(methodAllBelow, c.aboutRange(c.allBelow))
-	calls.Handle(methodAllLabelled, c.serveAllLabelled)
+	calls.Handle(methodAllChanges, c.aggregating(c.aboutRange(c.allChanges)))
+	calls.Handle(methodAllListed, c.aggregating(c.aboutRange(c.allListed)))
+	calls.Handle(methodAllBelow, c.aggregating(c.aboutRange(c.allBelow)))
+	calls.Handle(methodAllLabelled, c.aggregating(c.serveAllLabelled))
 	c.RelayWatches(calls)
 }

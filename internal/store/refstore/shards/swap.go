@@ -40,6 +40,9 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	for try := 1; ; try++ {
 		s := c.shardOf(slot)
 		reply, err := s.swap(ctx, *body)
+		if err != nil && txn.Partial && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			err = s.markIfLate(err)
+		}
 		if err != nil {
 			return refstore.Absent, err
 		}
@@ -64,6 +67,8 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 
 // swap sends a transaction until some member may have got it.
 func (s *shard) swap(ctx context.Context, body []byte) (proto.SwapReply, error) {
+	answered := s.Await()
+	defer answered()
 	for {
 		addr, err := s.Locate(ctx)
 		if err != nil {

@@ -36,6 +36,8 @@ func (b *busyLeader) Alive(string) bool {
 	return !b.silent.Load()
 }
 
+func (b *busyLeader) AliveWithin(string, time.Duration) bool { return !b.silent.Load() }
+
 func (b *busyLeader) Call(_ context.Context, addr string, _ rpc.Method, _ []byte) ([]byte, error) {
 	if addr == "leader" {
 		time.Sleep(time.Duration(b.lag.Load()))

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
@@ -28,6 +26,8 @@ type Caller interface {
 type Pool struct {
 	Calls   Caller
 	Catalog cluster.Source
+	// Allowance may be replaced, before the first call, by one that the whole node shares.
+	Allowance *rpc.Allowance
 
 	// watermark is the highest epoch that any shard has reported, and policy the highest policy watermark.
 	watermark, policy atomic.Uint64
@@ -35,12 +35,11 @@ type Pool struct {
 	termCalls         sync.Map // a node's address to the batcher of calls for its terms
 	termTiming        rpc.Timing
 	touches           touches
-	doubts            *rate.Limiter
 }
 
 // NewPool returns a pool for the shards that the catalog lists.
 func NewPool(calls Caller, catalog cluster.Source) *Pool {
-	return &Pool{Calls: calls, Catalog: catalog, doubts: rate.NewLimiter(doubtsPerSecond, doubtsAtOnce)}
+	return &Pool{Calls: calls, Catalog: catalog, Allowance: new(rpc.Allowance)}
 }
 
 // Shard returns the connection to a shard.

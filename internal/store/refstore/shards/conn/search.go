@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -18,70 +17,14 @@ import (
 
 const (
 	// searchGap spaces the searches of one shard, and leaderGap those made while a follower answers.
-	searchGap                     = 20 * time.Millisecond
-	leaderGap                     = 250 * time.Millisecond
-	doubtsPerSecond, doubtsAtOnce = 1, 10
+	searchGap = 20 * time.Millisecond
+	leaderGap = 250 * time.Millisecond
+	// searchCalls is what a search takes from the node's allowance.
+	searchCalls = 3
 	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
 	// proto.Timeout. It is a circuit breaker: a request may ask a shard several times, and holds a permit meanwhile.
 	outageTimeout = 250 * time.Millisecond
 )
-
-// Down reports whether a shard seems to have no quorum: most of its members are not alive, or none has been able to answer
-// for a while. A slow shard can seem so. It is for a caller that loses nothing by doing without the shard, or has waited for it in vain.
-func (p *Pool) Down(id cluster.ShardID) bool {
-	s := p.Shard(id)
-	lives := s.hasMajority(p.Calls.Alive) || s.Patience() > timeouts.ShardCall
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.wanted = time.Now()
-	return !lives || !s.failing.IsZero() && time.Since(s.failing) > timeouts.Stretched(timeouts.ShardDown)
-}
-
-// Unreachable reports whether a shard is not worth waiting for. Searches keep failing, and either most of its members are dead or
-// long silent, or the failures have lasted as long as a call may wait. On slow machines one search can fail, and pings be late.
-func (s *Shard) Unreachable() bool {
-	s.mu.Lock()
-	failing := s.failing
-	if !failing.IsZero() {
-		s.wanted = time.Now()
-	}
-	s.mu.Unlock()
-	return !failing.IsZero() && (!s.answersPings() || time.Since(failing) > s.Patience())
-}
-
-// answersPings is false once most of the shard's members are dead or long silent.
-func (s *Shard) answersPings() bool {
-	silence := min(timeouts.Stretched(timeouts.ShardDown), timeouts.ShardCall)
-	return s.hasMajority(func(addr string) bool { return s.Pool.Calls.AliveWithin(addr, silence) })
-}
-
-func (s *Shard) hasMajority(alive func(addr string) bool) bool {
-	state, living := s.Pool.Catalog.State(), 0
-	members := state.Shards[s.ID].Members
-	for _, member := range members {
-		if alive(state.Nodes[member].Addr) {
-			living++
-		}
-	}
-	return living > len(members)/2
-}
-
-// Patience is how long a call waits for the shard. That stretches under strain, unless most of its members are dead or long silent.
-func (s *Shard) Patience() time.Duration {
-	if stretched := timeouts.Stretched(timeouts.ShardCall); stretched > timeouts.ShardCall && s.answersPings() {
-		return stretched
-	}
-	return timeouts.ShardCall
-}
-
-// patienceFor is Patience for one kind of call. A lengthy one has longer, for as long as the shard is up.
-func (s *Shard) patienceFor(m proto.Method) time.Duration {
-	const lengthyCalls = 6
-	if m.Lengthy && s.answersPings() && !s.Unreachable() {
-		return lengthyCalls * timeouts.ShardCall
-	}
-	return s.Patience()
-}
 
 // Locate returns the address of a member that can answer, and waits for one if none is known.
 func (s *Shard) Locate(ctx context.Context) (string, error) {
@@ -152,7 +95,7 @@ func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) 
 //
 // A search costs each member more than the call did, and in a large cluster no two calls share one. So a member that
 // answers pings gets until timeouts.Failover, or every gateway would heap searches on whichever shard is busiest.
-// If many such members are late at once, the cluster is merely full, so a node doubts only doubtsPerSecond of them.
+// Its search then draws on the node's allowance. So does that for one which has just proved to lead, though its pings were late.
 func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 	for began := time.Now(); ctx.Err() == nil; {
 		alive, patience, pause := s.Pool.Calls.Alive(addr), timeouts.Stall, timeouts.Stall/4
@@ -167,9 +110,9 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 		unchecked := min(time.Since(s.searched), time.Since(began)+timeouts.Stall)
 		needless := unchecked < patience || s.ledWithin(timeouts.Stall) == s.target
-		rationed := alive && s.search == nil
-		if rationed && !needless {
-			needless = !s.Pool.doubts.Allow()
+		isOnlyLate := alive || time.Since(s.vain) < timeouts.ShardDown && s.Pool.Hears(addr)
+		if isOnlyLate && s.search == nil && !needless {
+			needless = !s.Pool.Allowance.Spend(searchCalls)
 		}
 		if needless && s.target != "" {
 			s.mu.Unlock()
@@ -215,7 +158,11 @@ func (s *Shard) outwait(ctx context.Context, addr string) {
 func (s *Shard) SeekLeader() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.searched) > leaderGap {
+	if s.search != nil || time.Since(s.searched) <= leaderGap {
+		return
+	}
+	isNews := s.target == "" || s.targetLeads && time.Since(s.vain) > timeouts.ShardDown
+	if isNews || s.Pool.Allowance.Spend(searchCalls) {
 		s.startSearch()
 	}
 }
@@ -251,8 +198,11 @@ func (s *Shard) startSearch() <-chan struct{} {
 		found := s.probe()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if busy := s.ledWithin(timeouts.Failover); busy != "" && found.kind() == "follower" {
+		if busy := s.busyLeader(found); busy != "" {
 			found = finding{addr: busy, leads: true}
+		}
+		if found.err == nil && found.addr == s.target {
+			s.vain = time.Now()
 		}
 		s.target, s.targetLeads, s.why, s.searched = found.addr, found.leads, found.err, time.Now()
 		if found.err == nil {
@@ -272,6 +222,19 @@ func (s *Shard) startSearch() <-chan struct{} {
 		}
 	})
 	return s.search
+}
+
+// busyLeader returns the address of a leader that a search has passed over only because its answer was late, or "". s.mu is held.
+func (s *Shard) busyLeader(found finding) string {
+	switch found.kind() {
+	case "follower":
+		return s.ledWithin(timeouts.Failover)
+	case "nobody":
+		if s.target != "" && s.targetLeads && s.Pool.Hears(s.target) && s.answersPings() {
+			return s.target // If it had refused the probe, it would have been dropped.
+		}
+	}
+	return ""
 }
 
 // finding is a member's answer to a probe.
@@ -305,6 +268,9 @@ func (s *Shard) probe() finding {
 		pending = append(pending, addr)
 		go func() {
 			leads, err := s.Send(ctx, addr, proto.MethodRead, proto.EncodeQueries(nil), proto.Ignored)
+			if err != nil && ctx.Err() == nil {
+				s.drop(addr, err)
+			}
 			findings <- finding{addr, leads, err}
 		}()
 	}

@@ -106,7 +106,8 @@ func (m *loneMember) AliveWithin(addr string, _ time.Duration) bool { return m.A
 // livingMember answers pings, whether or not it has a quorum.
 type livingMember struct{ *loneMember }
 
-func (livingMember) Alive(string) bool { return true }
+func (livingMember) Alive(string) bool                      { return true }
+func (livingMember) AliveWithin(string, time.Duration) bool { return true }
 
 func TestAShardOfLivingMembersIsDownOnceItHasLongHadNoQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

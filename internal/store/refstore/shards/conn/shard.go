@@ -53,6 +53,7 @@ type Shard struct {
 	seen, led atomic.Pointer[Sighting]
 	// firstFollower picks the follower that is asked for its term.
 	firstFollower atomic.Uint32
+	waits         waits
 
 	mu sync.Mutex
 	// target is the address of the member to call, if one is known to answer.
@@ -61,6 +62,8 @@ type Shard struct {
 	// search is closed when the search for a target ends, and nil if there is none.
 	search   chan struct{}
 	searched time.Time
+	// vain is when a search last found the member that was the target already.
+	vain time.Time
 	// lost is when a search first failed, if the last one did, and why is that one's reason.
 	lost time.Time
 	why  error
@@ -90,6 +93,10 @@ func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply mes
 
 // Repeat is Call for a caller whose context ends no later than the shard's Patience does.
 func (s *Shard) Repeat(ctx context.Context, m proto.Method, body []byte, reply message.Fields) error {
+	if !m.Bulk {
+		answered := s.Await()
+		defer answered()
+	}
 	for {
 		addr, err := s.Locate(ctx)
 		if err != nil {
@@ -180,6 +187,7 @@ func (s *Shard) exchange(
 	}
 	if body, h, err = proto.Response(encoded).Open(); err == nil {
 		s.Pool.Learn(h.Epoch, h.Policy)
+		s.Pool.Allowance.Earn()
 		seen := &Sighting{Shard: s.ID, Place: h.Reached, Committed: h.Committed, At: time.Now()}
 		if h.Leads {
 			seen.leader = addr

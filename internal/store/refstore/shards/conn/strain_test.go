@@ -24,8 +24,6 @@ type strainedShard struct {
 
 func (s *strainedShard) Queueing() time.Duration { return 60 * time.Millisecond }
 
-func (s *strainedShard) AliveWithin(addr string, _ time.Duration) bool { return s.Alive(addr) }
-
 func (s *strainedShard) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
 	if !wait.For(ctx, 10*time.Second) || s.swamped && !wait.For(ctx, 50*time.Second) {
 		return nil, rpc.ErrNoReply

@@ -67,8 +67,8 @@ type TermPoll struct {
 	pending int
 	// first is the shard's firstFollower when the poll began.
 	first uint32
-	// spare are the followers that have not been asked.
-	spare []string
+	// asked and spare are the followers that have been asked, and the others.
+	asked, spare []string
 	// rest is how long after the last call for terms the poll may wait to share the next.
 	rest time.Duration
 }
@@ -105,25 +105,40 @@ func (p *TermPoll) ask(count int) {
 	for _, addr := range p.spare[:count] {
 		p.shard.Pool.AskTerms(addr, p.rest, p.answers)
 	}
+	p.asked = append(p.asked, p.spare[:count]...)
 	p.spare, p.pending = p.spare[count:], p.pending+count
 }
 
 // Confirms waits until the terms bear out a claim, or it is clear that they will not do so soon. If those
 // that were asked are late, it asks the rest. Those get longer: when all are late the cluster is busy, and to give up is to
-// do the whole read again.
+// do the whole read again. Both steps are second attempts.
 func (p *TermPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 	timing, began := &p.shard.Pool.termTiming, time.Now()
 	defer trace.Of(ctx).Stage("terms", began)
 	confirmed := p.await(ctx, cl, p.rest+timing.HedgeAfter())
-	if !confirmed && !cl.OutdatedBy(p.heard) && ctx.Err() == nil {
-		p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
-		p.ask(len(p.spare))
-		confirmed = p.await(ctx, cl, p.rest+timeouts.Failover)
+	for hasAskedAll := false; !confirmed && !cl.OutdatedBy(p.heard) && ctx.Err() == nil; {
+		limit := timeouts.Stall
+		if p.mayAskAgain() {
+			if hasAskedAll {
+				break
+			}
+			p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
+			p.ask(len(p.spare))
+			hasAskedAll, limit = true, p.rest+timeouts.Failover
+		}
+		confirmed = p.await(ctx, cl, limit)
 	}
 	if p.rest == 0 {
 		timing.Observe(time.Since(began))
 	}
 	return confirmed
+}
+
+// mayAskAgain is true if no follower is awaited or one is at fault, and otherwise goes by the node's allowance.
+func (p *TermPoll) mayAskAgain() bool {
+	pool := p.shard.Pool
+	isAtFault := func(addr string) bool { return !pool.Calls.Healthy(addr) }
+	return p.pending == 0 || slices.ContainsFunc(p.asked, isAtFault) || pool.Allowance.Spend(1)
 }
 
 func (p *TermPoll) await(ctx context.Context, cl proto.LeaderClaim, limit time.Duration) bool {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,12 +28,15 @@ type mergeCall struct {
 	merges proto.MergeRequest
 	reply  proto.MergeReply
 	done   chan error
+	// left is set once the caller waits no more.
+	left atomic.Bool
 }
 
 func (c *mergeCall) Weight() int { return len(c.merges) }
 
 func (r *replica) serveMerge(ctx context.Context, in []byte, out *proto.Response) error {
 	call := &mergeCall{done: make(chan error, 1)}
+	defer call.left.Store(true)
 	if err := message.Decode(slices.Clone(in), call.merges.Fields); err != nil { // Its proposal may outlast this call.
 		return err
 	}

@@ -87,6 +87,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r.limitBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
 	r.merges = batch.Batcher[*mergeCall]{
+		Abandoned:   func(c *mergeCall) bool { return c.left.Load() },
 		MaxInFlight: 1, MaxWaiting: maxShardWriters, MaxWeight: setsPerProposal, Start: batch.InBackground(r.mergeAll),
 	}
 	r.commits = batch.Batcher[*proposal]{

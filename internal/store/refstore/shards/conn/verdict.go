@@ -1,0 +1,122 @@
+package conn
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
+)
+
+// A node judges a shard that keeps it waiting in one of three ways:
+//
+//	late          its members answer, though not yet this call     wait for it, and admit less; to give up is "overloaded"
+//	down          they are silent, or have had no leader           a caller that has waited in vain may do without it
+//	unreachable   it is down, and a search has found no one        do not even wait
+//
+// Lateness alone never makes it down. All that callers do without a shard costs the others more than asking it would have.
+
+// Down reports whether most of a shard's members are dead or long silent, or none has been able to answer for a while.
+func (p *Pool) Down(id cluster.ShardID) bool {
+	s := p.Shard(id)
+	lives := s.answersPings()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wanted = time.Now()
+	return !lives || !s.failing.IsZero() && time.Since(s.failing) > timeouts.Stretched(timeouts.ShardDown)
+}
+
+// Unreachable reports whether a shard is not worth waiting for. Searches keep failing, and either most of its members are dead or
+// long silent, or the failures have lasted as long as a call may wait. On slow machines one search can fail, and pings be late.
+func (s *Shard) Unreachable() bool {
+	s.mu.Lock()
+	failing := s.failing
+	if !failing.IsZero() {
+		s.wanted = time.Now()
+	}
+	s.mu.Unlock()
+	return !failing.IsZero() && (!s.answersPings() || time.Since(failing) > s.Patience())
+}
+
+// answersPings is false once most of the shard's members are dead or long silent.
+func (s *Shard) answersPings() bool {
+	state, living := s.Pool.Catalog.State(), 0
+	members := state.Shards[s.ID].Members
+	for _, member := range members {
+		if s.Pool.Hears(state.Nodes[member].Addr) {
+			living++
+		}
+	}
+	return living > len(members)/2
+}
+
+// Hears is false once the node at addr is dead or long silent. A full link or a full machine is enough to make its pings late.
+func (p *Pool) Hears(addr string) bool {
+	return p.Calls.AliveWithin(addr, min(timeouts.Stretched(timeouts.ShardDown), timeouts.ShardCall))
+}
+
+// Patience is how long a call waits for the shard. That stretches under strain, unless most of its members are dead or long silent.
+func (s *Shard) Patience() time.Duration {
+	if stretched := timeouts.Stretched(timeouts.ShardCall); stretched > timeouts.ShardCall && s.answersPings() {
+		return stretched
+	}
+	return timeouts.ShardCall
+}
+
+// patienceFor is Patience for one kind of call. A lengthy one has longer, for as long as the shard is up.
+func (s *Shard) patienceFor(m proto.Method) time.Duration {
+	if m.Lengthy && s.answersPings() && !s.Unreachable() {
+		return LengthyPatience()
+	}
+	return s.Patience()
+}
+
+// LengthyPatience is the longest that any call waits for a shard.
+func LengthyPatience() time.Duration { return 6 * timeouts.ShardCall }
+
+// LateShards returns those for which some call of this node's has waited over timeouts.Stall, the latest first.
+func (p *Pool) LateShards() (ids []cluster.ShardID) {
+	var since map[cluster.ShardID]time.Time
+	limit := time.Now().Add(-timeouts.Stall)
+	for _, s := range p.shards.Range {
+		if began := s.(*Shard).waits.oldest.Load(); began != nil && began.Before(limit) {
+			if since == nil {
+				since = map[cluster.ShardID]time.Time{}
+			}
+			since[s.(*Shard).ID], ids = *began, append(ids, s.(*Shard).ID)
+		}
+	}
+	slices.SortFunc(ids, func(a, b cluster.ShardID) int { return cmp.Or(since[a].Compare(since[b]), cmp.Compare(a, b)) })
+	return ids
+}
+
+// waits has the times at which a node's calls to a shard began, for as long as they are unanswered.
+type waits struct {
+	mu     sync.Mutex
+	began  list.List // of *time.Time, in order
+	oldest atomic.Pointer[time.Time]
+}
+
+// Await counts a call that should be quick as unanswered, until answered is called.
+func (s *Shard) Await() (answered func()) {
+	w, now := &s.waits, new(time.Now())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	place := w.began.PushBack(now)
+	w.oldest.CompareAndSwap(nil, now)
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.began.Remove(place)
+		if first := w.began.Front(); first != nil {
+			w.oldest.Store(first.Value.(*time.Time))
+		} else {
+			w.oldest.Store(nil)
+		}
+	}
+}
