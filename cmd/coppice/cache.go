@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/cache"
@@ -28,9 +26,9 @@ request, and gives every tip. It keeps the bytes of packs and of LFS files, and 
 		Example: "  coppice cache --upstream https://git.example.com --dir /var/cache/coppice --http :7400",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			bytes, err := humanize.ParseBytes(disk)
+			bytes, err := parseSize(disk)
 			switch {
-			case err != nil || bytes > math.MaxInt64:
+			case err != nil:
 				return fmt.Errorf("--disk takes a size such as 200GiB, and not %q", disk)
 			case config.Dir == "" || address == "":
 				return pointToHelp(cmd, errors.New("give --upstream, --dir and --http"))
@@ -44,7 +42,7 @@ request, and gives every tip. It keeps the bytes of packs and of LFS files, and 
 				}
 			}
 			outliveHangups()
-			config.DiskBytes = int64(bytes)
+			config.DiskBytes = bytes
 			c, err := cache.New(cmd.Context(), config)
 			if err != nil {
 				return err

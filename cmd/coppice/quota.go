@@ -38,11 +38,11 @@ func quotaSetCommand() *cobra.Command {
 	bytes := cmd.Flags().String("bytes-per-day", "0", "the `size` of the packs sent, such as 5GB; it also bounds the names that fetches leave")
 	cmd.Flags().Int64Var(&asked.RefsPerDay, "refs-per-day", 0, "branches and tags created")
 	return printing(cmd, func(args []string) (cluster.Quota, error) {
-		size, err := humanize.ParseBytes(*bytes)
+		size, err := parseSize(*bytes)
 		if err != nil {
 			return asked, fmt.Errorf("--bytes-per-day takes a size such as 5GB: %w", err)
 		}
-		asked.BytesPerDay = int64(size)
+		asked.BytesPerDay = size
 		return call[cluster.Quota](cmd, http.MethodPut, "/quotas/"+url.PathEscape(args[0]), asked)
 	}, func(w io.Writer, q cluster.Quota) { showQuotas(w, q) })
 }

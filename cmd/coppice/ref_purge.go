@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -57,12 +58,15 @@ func showPurge(w io.Writer, purged api.Purge) {
 		advice := "purge it, or force-push it without that history and purge it with --former"
 		if holder.Former {
 			advice = "before a force-push or a deletion; purge it with --former"
+		} else if cluster.MadeByQueue(holder.Ref) {
+			advice = "the merge queue's; withdraw its change with `coppice queue withdraw`, and then purge it"
 		}
 		fmt.Fprintf(w, "  %s\t%s\n", holder.Ref, advice)
 	}
-	switch {
-	case purged.More:
+	if purged.More {
 		fmt.Fprintln(w, "  and more")
+	}
+	switch {
 	case purged.Unsure != "":
 		fmt.Fprintf(w, "It could not be told whether other refs hold that history: %s\n", purged.Unsure)
 	case len(purged.Refs) == 0:

@@ -4,17 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/server/activity"
 	"coppice.dev/coppice/internal/server/api"
 	"coppice.dev/coppice/internal/service/rules"
@@ -61,7 +58,7 @@ func ruleAddCommand() *cobra.Command {
 	}
 	var asked api.ContentRule
 	flags := cmd.Flags()
-	refs := flags.StringArray("refs", nil, "only the refs that match this `glob`; repeatable (default all)")
+	refs := refsFlag(cmd, "only the refs that match these `globs`, whose * also matches / (default all)")
 	except := flags.StringSlice("except", nil, "exempt the credentials with these `names`")
 	replace := flags.Bool("replace", false, "take the place of any rule that has this name")
 	flags.BoolVar(&asked.LogOnly, "log-only", false, "refuse nothing, and only log what would be refused")
@@ -77,19 +74,14 @@ func ruleAddCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive(kinds...)
 	cmd.MarkFlagsRequiredTogether("ask", "secret")
 	return printing(cmd, func(args []string) (_ api.ContentRule, err error) {
-		asked.Name = args[1]
-		for _, glob := range *refs {
-			asked.Refs = append(asked.Refs, auth.RefPattern(glob))
-		}
+		asked.Name, asked.Refs = args[1], refPatterns(*refs)
 		for _, name := range *except {
 			asked.Except = append(asked.Except, cluster.Pattern(name))
 		}
 		if flags.Changed("max-file-size") {
-			bytes, err := humanize.ParseBytes(*size)
-			if err != nil || bytes == 0 || bytes > math.MaxInt64 {
+			if asked.MaxFileBytes, err = parseSize(*size); err != nil || asked.MaxFileBytes == 0 {
 				return asked, errors.New("--max-file-size takes a size above zero, such as 10MiB")
 			}
-			asked.MaxFileBytes = int64(bytes)
 		}
 		if flags.Changed("signed-by") {
 			if asked.SignedBy, err = readSigners(*signers); err != nil {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -41,18 +40,12 @@ func permissionFlags(cmd *cobra.Command) func() api.NewCredential {
 	read := flags.Bool("read", false, "allow fetching")
 	write := flags.Bool("write", false, "allow fetching and pushing")
 	admin := flags.Bool("admin", false, "allow everything, in every repository")
-	refs := flags.StringSlice("refs", nil, "allow pushing only to refs that match a `glob`, whose * also matches /")
+	refs := refsFlag(cmd, "allow pushing only to refs that match a `glob`, whose * also matches /")
 	flags.Var(&asked.TTL, "ttl", "expire after this long, such as 12h or 30d (a stored one by default never does)")
 	flags.StringVar(&asked.Name, "name", "", "what rules and logs call it")
 	flags.BoolVar(&asked.Shared, "shared", false, "many clients will use it under one user name, so list them only that name's latest refs")
 	cmd.MarkFlagsOneRequired("read", "write", "admin")
 	cmd.MarkFlagsMutuallyExclusive("read", "write", "admin")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if flags.Changed("refs") && len(*refs) == 0 { // as when a script's variable is unset
-			return errors.New("--refs is empty; to allow every ref, leave it out")
-		}
-		return nil
-	}
 	return func() api.NewCredential {
 		asked.Refs = refPatterns(*refs)
 		switch {

@@ -55,7 +55,7 @@ func webhookAddCommand() *cobra.Command {
 	var asked cluster.Webhook
 	cmd.Flags().StringVar(&asked.Secret, "secret", "", webhookSecretHelp)
 	cmd.Flags().StringVar(&asked.Origin, "origin", "", webhookOriginHelp)
-	cmd.Flags().StringArrayVar(&asked.Prefixes, "prefix", nil,
+	cmd.Flags().StringSliceVar(&asked.Prefixes, "prefix", nil,
 		"only refs that begin with this `text`; repeatable (default refs/heads/, refs/tags/ and refs/queue/)")
 	cmd.Flags().StringSliceVar(&asked.Events, "event", nil, "only this `kind`: push, merge_group or queue; repeatable")
 	return printing(cmd, func(args []string) (cluster.Webhook, error) {

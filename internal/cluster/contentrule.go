@@ -62,3 +62,22 @@ func (r *Repo) ExtendContentRules(trunk string) {
 		}
 	}
 }
+
+// EscapesRules reports whether some enforced rule is for a trunk, and leaves out another branch.
+func (r *Repo) EscapesRules(branch, trunk string) bool {
+	return slices.ContainsFunc(r.ContentRules, func(rule ContentRule) bool { return rule.leavesOut(branch, trunk) })
+}
+
+func (r *ContentRule) leavesOut(branch, trunk string) bool {
+	return !r.LogOnly && r.Covers(trunk) && !r.Covers(branch)
+}
+
+// TrunkExcuses reports whether what trunk has passes some rules on another ref. Any writer may have chosen a stand-in. So that
+// excuses nothing on a branch that would replace it, nor from a rule for the real trunk that it does not obey itself.
+func (r *Repo) TrunkExcuses(ref string, rules []*ContentRule) bool {
+	if !r.HasStandIn() {
+		return true
+	}
+	isUnheeded := func(rule *ContentRule) bool { return rule.leavesOut(r.Trunk, DefaultTrunk) }
+	return !slices.Contains(usualTrunks, ref) && !slices.ContainsFunc(rules, isUnheeded)
+}

@@ -33,10 +33,11 @@ func (r *Repo) MeantAsTrunk(branch string) bool {
 // TrunkAmong returns the one of some pushed branches that is to be trunk, or "". The caller must know that DefaultTrunk, if it is
 // trunk now, is among them or does not exist.
 func (r *Repo) TrunkAmong(pushed []string) string {
-	if !r.TrunkUnsettled || len(pushed) == 0 {
+	if !r.TrunkUnsettled {
 		return ""
 	}
-	// A rule that says who may push to trunk, or how, is not to be got round by making another branch trunk.
+	// A rule that says who may push to trunk, how, or what, is not to be got round by making another branch trunk.
+	pushed = slices.DeleteFunc(slices.Clone(pushed), func(branch string) bool { return r.EscapesRules(branch, DefaultTrunk) })
 	isUnclaimed := r.Trunk == DefaultTrunk && !r.RuleFor(DefaultTrunk).Gates()
 	for _, usual := range usualTrunks {
 		mayBe := usual == r.Trunk || isUnclaimed || r.HasStandIn()
@@ -44,7 +45,7 @@ func (r *Repo) TrunkAmong(pushed []string) string {
 			return usual
 		}
 	}
-	if isUnclaimed {
+	if isUnclaimed && len(pushed) > 0 {
 		return pushed[0]
 	}
 	return ""
@@ -52,11 +53,10 @@ func (r *Repo) TrunkAmong(pushed []string) string {
 
 // AwaitedTrunks returns the usual names that a push would make trunk in place of an unborn DefaultTrunk, in order of preference.
 func (r *Repo) AwaitedTrunks() []string {
-	others := usualTrunks[1:]
-	if r.Trunk != DefaultTrunk || r.TrunkAmong(others) == "" {
+	if r.Trunk != DefaultTrunk {
 		return nil
 	}
-	return others
+	return slices.DeleteFunc(slices.Clone(usualTrunks[1:]), func(other string) bool { return r.TrunkAmong([]string{other}) == "" })
 }
 
 // MayReplaceStandIn reports whether one stand-in may follow another. Half of the room for former trunks is kept for administrators.

@@ -38,6 +38,8 @@ type RefPurge struct {
 	Ref     string
 	// KeepsRef says that the ref is meant to stay, so that what it now has is no part of that history.
 	KeepsRef bool
+	// Meant, if not nil, chooses among the ref's pins.
+	Meant func(pin *refdb.Record) bool
 	// RestartPushes returns once no push that has begun can land without being built again.
 	RestartPushes func(context.Context) error
 }
@@ -149,7 +151,7 @@ func (p RefPurge) pins(ctx context.Context) (pins []*refdb.Record, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if pin.Kind == refdb.FormerLine {
+		if pin.Kind == refdb.FormerLine && (p.Meant == nil || p.Meant(pin)) {
 			pins = append(pins, pin)
 		}
 	}

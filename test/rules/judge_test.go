@@ -35,21 +35,22 @@ func (g *game) breaks(r rule, u update) bool {
 	// "rev-list NEW ^OLD" goes by dates, and lists too much where a commit is older than its parent, as the queue's make them here.
 	known := g.git.Run(append([]string{"rev-list", u.trunk}, strings.Fields(u.old)...)...)
 	for commit := range strings.FieldsSeq(g.git.Run("rev-list", u.new)) {
-		if !strings.Contains(known, commit) && g.commitBreaks(r, commit, u.merged) {
+		if !strings.Contains(known, commit) && g.commitBreaks(r, commit, u.merged && u.ref == trunk) {
 			return true
 		}
 	}
 	return r.kind == "paths" && !u.toMerge && g.bringsBack(u)
 }
 
-func (g *game) commitBreaks(r rule, commit string, merged bool) bool {
+func (g *game) commitBreaks(r rule, commit string, mergedOntoTrunk bool) bool {
 	switch r.kind {
 	case "paths":
 		return g.git.Run("diff-tree", "-r", "-c", "--root", "--no-commit-id", "--name-only", commit, "--", ":(glob)"+deniedPaths) != ""
 	case "size", "secrets":
 		return g.filesBreak(r, commit) || r.kind == "secrets" && fakeToken.MatchString(g.git.Run("cat-file", "commit", commit))
 	}
-	if merged || r.refs == "" && strings.Contains(g.git.Run("cat-file", "commit", commit), "\ncoppice-landed ") {
+	text := g.git.Run("cat-file", "commit", commit)
+	if isQueuesMerge := strings.Count(text, "\nparent ") == 2 && standsFor.MatchString(text); isQueuesMerge || mergedOntoTrunk {
 		return false
 	}
 	if r.kind == "message" {
@@ -66,7 +67,10 @@ func (g *game) filesBreak(r rule, commit string) bool {
 	for line := range strings.Lines(g.git.Run("diff-tree", "-r", "-c", "--root", "--no-commit-id", "--raw", commit)) {
 		fields := strings.Fields(line)
 		n := 1 + strings.Count(fields[0], ":")
-		versions, earlier = append(versions, fields[n:2*n]), append(earlier, fields[n:2*n-1]...)
+		versions = append(versions, fields[n:2*n])
+	}
+	for line := range strings.Lines(g.git.Run("diff-tree", "-r", "-m", "--no-commit-id", "--raw", commit)) {
+		earlier = append(earlier, strings.Fields(line)[2])
 	}
 	content := func(blob string) string {
 		if strings.Trim(blob, "0") == "" {
@@ -113,7 +117,7 @@ func (g *game) bringsBack(u update) bool {
 // squashMessage quotes each commit of a change that the branch has neither itself nor as a copy. That includes trunk's.
 func (g *game) squashMessage(u update) (message string) {
 	landed := g.git.Run("rev-list", u.old) + strings.Join(standsFor.FindAllString(g.git.Run("rev-list", "--header", u.old), -1), "")
-	for commit := range strings.FieldsSeq(g.git.Run("rev-list", u.new)) {
+	for commit := range strings.FieldsSeq(g.git.Run("rev-list", "--topo-order", "--reverse", u.new)) {
 		if !strings.Contains(landed, commit) {
 			message += g.git.Run("log", "-1", "--format=%B", commit) + "\n\n"
 		}

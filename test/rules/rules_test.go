@@ -311,7 +311,7 @@ func (g *game) mergeBreaks(r rule, u update, answer string) bool {
 	g.git.Run("checkout", "--quiet", "--force", "--detach", u.old)
 	switch {
 	case strings.Contains(answer, "=merge]"):
-		g.git.Run("merge", "--quiet", "--no-ff", "--message=merge", u.new)
+		g.git.Run("merge", "--quiet", "--no-ff", "--message=merge\ncoppice-landed as the queue would sign it", u.new)
 	case strings.Contains(answer, "=squash]"):
 		g.git.Run("merge", "--quiet", "--squash", u.new)
 		g.git.Pipe([]byte(g.squashMessage(u)), "commit", "--quiet", "--allow-empty", "--file=-")

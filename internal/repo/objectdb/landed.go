@@ -21,10 +21,8 @@ import (
 const LandedHeader = "coppice-landed"
 
 // SignLanded joins a commit's headers, which end in a newline, to its message, and has it stand for some pushed commits.
+// A merge commit stands for none.
 func (r *Reader) SignLanded(headers []byte, message string, pushed []object.ID) ([]byte, error) {
-	if len(pushed) == 0 {
-		return fmt.Appendf(headers, "\n%s", message), nil
-	}
 	var after []byte
 	for _, id := range pushed {
 		after = fmt.Appendf(after, " %s", id)
@@ -38,20 +36,7 @@ func (r *Reader) SignLanded(headers []byte, message string, pushed []object.ID) 
 // another repository signed, or that an amended commit has inherited, says nothing. If the signature is retired, the commit must
 // pass FindUnvouched before anything that rests on the list is stored.
 func SignedLanded(repo *cluster.Repo, commit []byte) (pushed []object.ID, retired bool) {
-	headers, _, _ := bytes.Cut(commit, []byte("\n\n"))
-	_, rest, found := bytes.Cut(headers, []byte("\n"+LandedHeader+" "))
-	header, _, _ := bytes.Cut(rest, []byte("\n"))
-	signed, ids, _ := bytes.Cut(header, []byte(" "))
-	at := len(headers) - len(rest)
-	signature, _ := hex.AppendDecode(nil, signed)
-	isWellFormed := found && hex.EncodeToString(signature) == string(signed)
-	if !isWellFormed {
-		return nil, false
-	}
-	isSigned, retired := repo.LandingKey.Signed(signature, commit[:at], commit[at+len(signed):])
-	if !isSigned {
-		return nil, false
-	}
+	ids, _, retired := readSigned(repo, commit)
 	for text := range bytes.FieldsSeq(ids) {
 		id, _ := object.ParseID(text) // The queue wrote it.
 		pushed = append(pushed, id)
@@ -59,14 +44,41 @@ func SignedLanded(repo *cluster.Repo, commit []byte) (pushed []object.ID, retire
 	return pushed, retired
 }
 
-// FindUnvouched is given commits whose signatures are retired, parents first. It returns one that the repository does not
-// store, or zero.
+// SignedByQueue reports whether this repository's merge queue has signed a commit, with a key that is not retired.
+func SignedByQueue(repo *cluster.Repo, commit []byte) bool {
+	_, isSigned, retired := readSigned(repo, commit)
+	return isSigned && !retired
+}
+
+func readSigned(repo *cluster.Repo, commit []byte) (ids []byte, isSigned, retired bool) {
+	headers, _, _ := bytes.Cut(commit, []byte("\n\n"))
+	_, rest, found := bytes.Cut(headers, []byte("\n"+LandedHeader+" "))
+	header, _, _ := bytes.Cut(rest, []byte("\n"))
+	signed, ids, _ := bytes.Cut(header, []byte(" "))
+	at := len(headers) - len(rest)
+	signature, _ := hex.AppendDecode(nil, signed)
+	isWellFormed := found && hex.EncodeToString(signature) == string(signed)
+	if isWellFormed {
+		isSigned, retired = repo.LandingKey.Signed(signature, commit[:at], commit[at+len(signed):])
+	}
+	if !isSigned {
+		return nil, false, false
+	}
+	return ids, true, retired
+}
+
+// FindUnvouched is FindUnstored for commits whose signatures are retired.
 //
 // Such a commit may be a forgery, or a landing that only a clone has kept. To believe it could have a change pass for landed, and to
 // pass over its list could land a change twice. So only an administrator may bring one in, and every one that is stored counts.
 func (r *Reader) FindUnvouched(ctx context.Context, retired []pack.Root) (object.ID, error) {
+	return r.FindUnstored(ctx, retired)
+}
+
+// FindUnstored is given some commits, parents first. It returns one that the repository does not store, or zero.
+func (r *Reader) FindUnstored(ctx context.Context, commits []pack.Root) (object.ID, error) {
 	stored := map[object.ID]bool{}
-	for _, commit := range slices.Backward(retired) {
+	for _, commit := range slices.Backward(commits) {
 		if !stored[commit.ID] {
 			if _, found, err := r.LocateRoot(ctx, commit.ID); !found {
 				return commit.ID, err

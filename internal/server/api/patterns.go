@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/rules"
 )
 
 // checkPattern refuses a pattern that could match no ref, since its author meant something else.
@@ -26,7 +27,26 @@ func checkRulePattern(pattern cluster.Pattern) error {
 	if strings.HasPrefix(string(pattern), cluster.QueuePrefix) || cluster.KeptForQueue(string(pattern)) {
 		return invalid("no rule governs %.100q, which is the merge queue's; set the rule on the branch itself", pattern)
 	}
+	if strings.Contains(string(pattern), ",") {
+		return invalid("%.100q is one pattern, and matches only a ref with a comma in its name; give each pattern by itself", pattern)
+	}
 	return checkPattern(pattern)
+}
+
+// checkReach refuses a rule on content that has a pattern which matches nothing that its author can have meant, or that binds no one.
+func checkReach(rule *cluster.ContentRule) error {
+	for _, pattern := range rule.Refs {
+		if err := checkRulePattern(pattern); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(rule.Except, "*") {
+		return invalid("a rule that exempts * binds no one; to refuse nothing, use --log-only")
+	}
+	if err := rules.CheckTyping(rule.DenyPaths); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
 }
 
 // checkPatterns is checkPattern for those of a credential, which may name claims.
@@ -48,6 +68,12 @@ func adviseOnRules(state *cluster.State) (advice []string) {
 			if repo.Served() && checkRulePattern(rule.Refs) != nil {
 				advice = append(advice, fmt.Sprintf("In %s, the rule for %.100q protects no ref. Set it again for the refs themselves, with "+
 					"* as its only wildcard, and remove this one with `coppice policy unset`.", repo.Name, rule.Refs))
+			}
+		}
+		for _, rule := range repo.ContentRules {
+			if flaw := checkReach(&rule); flaw != nil && repo.Served() {
+				advice = append(advice, fmt.Sprintf("In %s, the rule %s guards less than it says: %v. Add it again with "+
+					"`coppice rule add --replace`.", repo.Name, rule.Name, flaw))
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -27,8 +28,9 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 	}
 	keepsRef := r.query("former") == "true"
 	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, purged.Ref)
+	var left []*refdb.Record
 	if err == nil {
-		err = s.confirmPurge(ctx, r, current)
+		left, err = s.confirmPurge(ctx, r, current)
 	}
 	if err == nil && current.Exists() && !keepsRef {
 		if purged.Ref == r.Repo.Trunk {
@@ -40,8 +42,13 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 	if err != nil {
 		return purged, err
 	}
+	s.Gateway.Lander.HandleDiscards(ctx, r.Repo.ID, purged.Ref)
 	purged.Holders, err = maintain.RefPurge{
 		Store: s.ObjectDB, Catalog: s.Catalog, Repo: r.Repo, Ref: purged.Ref, KeepsRef: keepsRef,
+		Meant: func(pin *refdb.Record) bool { // This node may have been paused, while the ref began another life.
+			wasDeleted := !purged.Deleted.IsZero() && (pin.Tip == purged.Deleted || pin.Line.ID == current.Line.ID)
+			return wasDeleted || slices.ContainsFunc(left, func(seen *refdb.Record) bool { return seen.Key == pin.Key })
+		},
 		RestartPushes: func(ctx context.Context) error {
 			if err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error { repo.Purges++; return nil }); err != nil {
 				return err
@@ -50,7 +57,8 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 		},
 	}.Run(ctx)
 	if errors.Is(err, maintain.ErrNothingToPurge) {
-		return purged, notFound("there is nothing to purge: no history is kept that %s was forced away from or deleted with; check its name", purged.Ref)
+		return purged, notFound("there is nothing to purge: no history is kept that %s was forced away from or deleted with, "+
+			"so no other ref was searched for any; check its name", purged.Ref)
 	}
 	slog.Info("a ref was purged", "repo", r.Repo.Name, "ref", purged.Ref, "by", r.Who.Name, "err", err)
 	if err != nil {
@@ -59,16 +67,15 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 	return purged, nil
 }
 
-// confirmPurge fails unless the request is meant for all that the ref has now, and has left.
-func (s *server) confirmPurge(ctx context.Context, r request, current *refdb.Record) error {
-	var left []*refdb.Record
+// confirmPurge fails unless the request is meant for all that the ref has now, and has left. It returns the pins of that.
+func (s *server) confirmPurge(ctx context.Context, r request, current *refdb.Record) (left []*refdb.Record, _ error) {
 	for pin, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, current.Ref()) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if pin.Kind == refdb.FormerLine {
 			left = append(left, pin)
 		}
 	}
-	return r.refMeantFor(current, left)
+	return left, r.refMeantFor(current, left)
 }

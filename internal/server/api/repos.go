@@ -131,6 +131,9 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 	if err := s.refuseToStrand(ctx, r, asked.Trunk); err != nil {
 		return Repo{}, err
 	}
+	if err := s.refuseUnjudgedTrunk(ctx, r, asked.Trunk); err != nil {
+		return Repo{}, err
+	}
 	if slices.ContainsFunc(r.Repo.Webhooks, func(h cluster.Webhook) bool { return len(lackedPrefixes(h, r.Repo.Trunk, asked.Trunk)) > 0 }) {
 		if err := s.passEarlierEvents(ctx); err != nil {
 			return Repo{}, err

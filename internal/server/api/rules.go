@@ -154,10 +154,8 @@ func checkRule(rule *cluster.ContentRule) error {
 	if max(len(rule.Refs), len(rule.Except), len(rule.DenyPaths)) > maxRulePatterns || slices.ContainsFunc(texts, isLong) {
 		return invalid("a rule has at most %d patterns of each kind, and no text but its signers of over %d bytes", maxRulePatterns, maxRuleTextBytes)
 	}
-	for _, pattern := range rule.Refs {
-		if err := checkRulePattern(pattern); err != nil {
-			return err
-		}
+	if err := checkReach(rule); err != nil {
+		return err
 	}
 	if rule.Asks() || rule.Ask.Secret != "" {
 		if address, err := url.Parse(rule.Ask.URL); err != nil || !isWebAddress(address) || rule.Ask.Secret == "" {

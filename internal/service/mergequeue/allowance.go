@@ -119,6 +119,10 @@ func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int
 	limits.WorkBytes, limits.WorkRatio = a.workBytes+int64(ratio*madeBytes+lookupBytes*max(len(req.Steps), 1)), ratio
 	ctx, spending := budget.Start(ctx, budget.Request{Limits: limits})
 	defer spending.End()
+	if req.ByQueue {
+		l.fenceOwn(&req)
+		allowSearch(ctx, req)
+	}
 	err := l.config.Pusher.Push(ctx, req)[0].Err
 	if errors.Is(err, budget.ErrSpent) {
 		return a.spent

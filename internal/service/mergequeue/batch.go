@@ -1,6 +1,7 @@
 package mergequeue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type batch struct {
 	steps []push.Step
 	// undone has, for each step, the parts of its squash for which that does not stand.
 	undone [][]object.ID
+	// clean is that of all its changes.
+	clean []object.ID
 	// tried is the last change to have been sorted, even if it then conflicted or added nothing.
 	tried *landing
 }
@@ -50,7 +53,7 @@ func (b *batch) isFull() bool { return b.madeBytes >= maxMadeBytes || b.bringsCo
 
 // merges describes the batch to the push that is to store it.
 func (b *batch) merges(branch string) push.Merges {
-	return push.Merges{Branch: branch, Onto: b.start.ID, Steps: b.steps, Landed: b.landed, Known: b.wideTrees()}
+	return push.Merges{Branch: branch, Onto: b.start.ID, Steps: b.steps, Landed: b.landed, Known: b.wideTrees(), Clean: b.clean}
 }
 
 var errRevoked = &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
@@ -112,9 +115,9 @@ func (l *Lander) recheck(ctx context.Context, watermark int64, waiters []*waiter
 	for _, w := range waiters {
 		watermark = max(watermark, w.revision)
 	}
-	state, err := l.config.Policy.Reach(ctx, watermark)
+	state, err := l.reach(ctx, watermark)
 	if err != nil {
-		return nil, fmt.Errorf("%w: this node has yet to hear of a change of policy", refstore.ErrUnavailable)
+		return nil, err
 	}
 	for _, w := range waiters {
 		repo := state.Repos.Get(w.repo.Name)
@@ -127,9 +130,17 @@ func (l *Lander) recheck(ctx context.Context, watermark int64, waiters []*waiter
 		if err := push.MayPush(repo, w.ref, w.pusher); err != nil {
 			return nil, err
 		}
-		if err := w.refuseUnjudged(repo); err != nil {
+		if err := cmp.Or(w.refuseUnjudged(repo), refuseIfPurged(repo, w.nextPurge)); err != nil {
 			return nil, err
 		}
+	}
+	return state, nil
+}
+
+func (l *Lander) reach(ctx context.Context, revision int64) (*cluster.State, error) {
+	state, err := l.config.Policy.Reach(ctx, revision)
+	if err != nil {
+		return nil, fmt.Errorf("%w: this node has yet to hear of a change of policy", refstore.ErrUnavailable)
 	}
 	return state, nil
 }

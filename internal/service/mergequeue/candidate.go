@@ -153,7 +153,7 @@ func (t *tending) onTip(ctx context.Context, e *entry) (*batch, error) {
 // dropIfRefused returns any error that is not the change's own fault.
 func (e *entry) dropIfRefused(err error) error {
 	switch push.ReasonOf(err) {
-	case "", push.Busy, push.Incomplete: // It was whole when it came, so what is missing may only be out of reach.
+	case "", push.Busy, push.Incomplete, reasonPurged: // It was whole when it came, so what is missing may only be out of reach.
 		return err
 	case push.Conflict:
 		e.Drop(checks.Conflict, "%v", err)
@@ -267,7 +267,7 @@ func (t *tending) stack(ctx context.Context, b *batch, e *loaded) (added bool, _
 // blame narrows down whose fault it is that a batch was refused, as when two changes make a tree that cannot be checked out.
 func (t *tending) blame(members []*entry, onto string, err error) error {
 	switch {
-	case !isVerdict(err), lostRace(err), push.ReasonOf(err) == push.Incomplete:
+	case !isVerdict(err), lostRace(err), push.ReasonOf(err) == push.Incomplete, push.ReasonOf(err) == reasonPurged:
 		return err
 	case len(members) == 1 && onto == t.queue.Branch:
 		return members[0].dropIfRefused(err)

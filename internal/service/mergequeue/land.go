@@ -12,6 +12,7 @@
 //	turn.go       hold back plain pushes that would starve a queue
 //	allowance.go  bound what one change can cost the others
 //	rules.go      hold a waiting change to rules on content that are newer than it
+//	purge.go      keep a change from bringing back what has been purged
 //	batch.go      stack a batch's changes on the branch, in memory (objects.go), and push them
 //	bill.go       charge what a batch stores to its senders' quotas
 //	sort.go       find which commits of a change are still to land
@@ -58,6 +59,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -174,12 +176,14 @@ func (l *Lander) Land(ctx context.Context, req push.Request, terms Terms, checke
 	if result.Err == nil {
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
 		defer cancel()
-		if c.checked = len(c.repo.RuleFor(target).Checks) > 0; c.checked {
+		c.checked = len(c.repo.RuleFor(target).Checks) > 0
+		result = l.acrossPurges(ctx, req, c, func(c *change) push.Result {
+			if !c.checked {
+				return l.send(ctx, req, c)
+			}
 			c.line = line.ID{} // Its record orders it, and the queue's head tells of force-pushes.
-			result = l.admit(ctx, req, terms, c)
-		} else {
-			result = l.send(ctx, req, c)
-		}
+			return l.admit(ctx, req, terms, c)
+		})
 	}
 	result.Ref = target
 	observe(start, result)
@@ -204,10 +208,12 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 		}
 		c.revision, req.Repo = state.Revision, cmp.Or(state.RepoByID(c.repo.ID), c.repo)
 	}
+	c.meet(req.Repo)
 	c.passed = rules.Binding(req.Repo, c.ref, c.pusher).Passed()
 	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
 	extracted, err := l.config.Pusher.Extract(ctx, req)
 	c.commits, c.pack, c.line = extracted.Commits, extracted.Pack, extracted.Line
+	c.taken, c.clean = extracted.Taken, extracted.Clean
 	if err == nil && len(c.commits) > maxSentCommits {
 		err = &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
 			"the merge queue takes up to %d commits at a time, and this is %d; if most have landed, rebase the rest onto %s",
@@ -273,6 +279,12 @@ type change struct {
 	pack    []byte
 	// passed lists the rules on content that its commits have passed.
 	passed rules.Passed
+	// clean is as in a push.Merges.
+	clean []object.ID
+	// taken is as in a push.Extracted, and stays at the gateway. They were stored when the repository's count of purges was one
+	// less than nextPurge, which is zero from a gateway of release 0.5.
+	taken     []pack.Root
+	nextPurge uint32
 	// limited is set if the credential has a quota, which has been charged for pack.
 	limited bool
 	// large is set once the change has spent the usual allowance.

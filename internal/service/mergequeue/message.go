@@ -35,6 +35,8 @@ func (c *change) fields(m *message.Codec) {
 	message.Text(m, 20, &c.signer.Thumbprint)
 	message.Int(m, 21, &c.expires)
 	message.Fixed(m, 22, c.line[:])
+	message.Int(m, 23, &c.nextPurge)
+	message.IDs(m, 24, &c.clean)
 	message.Text(m, 30, &c.passed)
 }
 

@@ -87,6 +87,9 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	default:
 		err = l.rebase(ctx)
 	}
+	if err == nil {
+		err = l.refuseUnshown(ctx, c)
+	}
 	for i := 0; i < len(l.commits) && err == nil; i++ {
 		_, err = b.patchOf(ctx, l.commits[i]) // Later changes will need it, and the trees are at hand now.
 	}
@@ -96,7 +99,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 
 	b.tip, b.commits = l.tip, append(b.commits, l.commits...)
 	b.steps = append(b.steps, push.Step{Tip: l.tip, Pusher: c.pusher, User: c.user})
-	b.undone = append(b.undone, l.undone)
+	b.undone, b.clean = append(b.undone, l.undone), append(b.clean, c.clean...)
 	for _, pushed := range l.todo {
 		// Only a commit of this change can stand for another.
 		if became, ok := l.became[pushed.id]; ok && became != before {

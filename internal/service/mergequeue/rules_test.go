@@ -1,14 +1,20 @@
 package mergequeue
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 var fixedCI = cluster.ContentRule{ID: "1", Name: "ci", DenyPaths: []string{"ci/**"}}
@@ -80,5 +86,56 @@ func TestEachChangeOfABatchIsJudgedAsItsOwnPushers(t *testing.T) {
 	}
 	if err := try("platform", "agent"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAMergeChangesNoPathThatTheServiceWasNotShown(t *testing.T) {
+	service := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer service.Close()
+	for _, style := range []Style{Rebase, Merge, Squash} {
+		text := pushtest.Text("one")
+		s := newSite(t, files{"job": text, "a": "a"})
+		moved := s.land(s.git.Commit(files{"job": "", "ci/job": text}, s.first), Rebase)
+		s.Repo.ContentRules = []cluster.ContentRule{{ID: "1", Name: "ours", Ask: cluster.Webhook{URL: service.URL, Secret: "s"}}}
+		refused := []object.ID{s.git.Commit(files{"job": text + "two\n"}, s.first)}
+		if style != Rebase { // This merge commit takes the file's old place from its other parent.
+			side := s.git.Commit(files{"b": "b"}, s.first)
+			refused = append(refused, s.git.Commit(nil, side, moved))
+		}
+		for _, tip := range refused {
+			if err := s.try(tip, style).Err; push.ReasonOf(err) != push.Conflict || !strings.Contains(err.Error(), `rule "ours"`) {
+				t.Errorf("in style %d, the change ended with %v", style, err)
+			}
+		}
+		s.land(s.git.Commit(files{"a": "more"}, s.first), style)
+	}
+}
+
+func TestTheQueueDoesNotSearchAgainWhatHadNoSecret(t *testing.T) {
+	const versions, fileBytes = 8, 1 << 20
+	work := func(rules ...cluster.ContentRule) int64 {
+		text := strings.Repeat("a line\n", fileBytes/7)
+		s := newSite(t, files{"lock": text})
+		s.Repo.ContentRules = rules
+		c := &change{repo: s.Repo, ref: pushtest.Trunk, tip: s.first}
+		for i := range versions {
+			c.tip = s.git.Commit(files{"lock": fmt.Sprint(text, i)}, c.tip)
+		}
+		unchecked := s.lander.check(t.Context(), s.request(c.tip), c)
+		c, unsent := decodeChange(c.encode(), s.State())
+		b, result := s.lander.mergeOnce(t.Context(), c, warmUpAllowance)
+		defer b.close()
+		pack, unpacked := b.pack()
+		req := s.Request(pushtest.Trunk, s.first, b.tip, pack)
+		req.Merges = b.merges(pushtest.Trunk)
+		ctx, spending := budget.Start(t.Context(), budget.Request{Limits: budget.Push})
+		defer spending.End()
+		if err := cmp.Or(unchecked, unsent, result.Err, unpacked, s.Pusher.Push(ctx, req)[0].Err); err != nil {
+			t.Fatal(err)
+		}
+		return budget.Worked(ctx)
+	}
+	if more := work(cluster.ContentRule{ID: "1", Name: "no-secrets", Secrets: true}) - work(); more > fileBytes {
+		t.Errorf("the rule took %d bytes of work in the queue's turn", more)
 	}
 }

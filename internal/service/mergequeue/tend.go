@@ -73,6 +73,9 @@ func (t *tending) round(ctx context.Context, mayLand bool) error {
 	if err != nil {
 		return err
 	}
+	if err := t.dropDiscardedCandidates(ctx, branch, changes); err != nil {
+		return err
+	}
 	entries, err := t.judge(ctx, branch, changes)
 	if err != nil {
 		return err

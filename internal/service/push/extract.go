@@ -23,6 +23,10 @@ type Extracted struct {
 	Pack    []byte
 	// Line is the one that the ref was on, or zero if it was absent.
 	Line line.ID
+	// Taken are those of Commits that were not sent, but found on other refs. Each has only its ID and Parents.
+	Taken []pack.Root
+	// Clean is as in Merges.
+	Clean []object.ID
 }
 
 // Extract checks the one command of a request as Push would, but stores nothing.
@@ -33,7 +37,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) (Extracted, error) {
 	var out *entries
 	reader := p.store.NewReader(p.Repo)
 	err := reader.Replan(ctx, maxAttempts, func(ctx context.Context) error { // An upload may outlast the grace period.
-		out = &entries{ctx: ctx}
+		out = &entries{ctx: ctx, sent: p.incoming}
 		return p.extract(ctx, reader, u, out)
 	}, nil)
 	if err == nil {
@@ -47,7 +51,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) (Extracted, error) {
 	w := packfile.NewWriter(p.format, &framed, out.count)
 	_, err = w.Write(out.data)
 	err = errors.Join(err, w.Close())
-	extracted := Extracted{Commits: out.roots, Pack: framed.Bytes()}
+	extracted := Extracted{Commits: out.roots, Pack: framed.Bytes(), Taken: out.taken, Clean: p.clean.IDs()}
 	if u.current.Exists() {
 		extracted.Line = u.current.Line.ID
 	}
@@ -107,14 +111,22 @@ func (pl *plan) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
 // entries is a sink that keeps entries in memory, with no index.
 type entries struct {
 	ctx   context.Context
+	sent  *incoming
 	roots []object.ID
+	taken []pack.Root
 	count uint32
 	data  []byte
 }
 
-func (e *entries) StartRoot(root pack.Root) { e.roots = append(e.roots, root.ID) }
-func (e *entries) StartEntry(pack.Entry)    { e.count++ }
-func (e *entries) Close() error             { return nil }
+func (e *entries) StartRoot(root pack.Root) {
+	e.roots = append(e.roots, root.ID)
+	if _, sent := e.sent.find(root.ID); !sent {
+		e.taken = append(e.taken, pack.Root{ID: root.ID, Parents: root.Parents})
+	}
+}
+
+func (e *entries) StartEntry(pack.Entry) { e.count++ }
+func (e *entries) Close() error          { return nil }
 
 func (e *entries) Write(p []byte) (int, error) {
 	if len(e.data)+len(p) > maxExtractBytes {

@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // maxUnsentCommits bounds the commits that one walk reads from other refs (I7). Those that were sent pay their own way.
@@ -31,9 +30,11 @@ var (
 // history finds what an update brings to a ref, for the rules to judge: "git rev-list NEW --not OLD TRUNK".
 type history struct {
 	*graph
-	// readsTrunk is set unless the ref is trunk. The roots of trunk and of the ref's old tip are found when first needed,
+	// readsTrunk is set if what trunk has is excused. The roots of trunk and of the ref's old tip are found when first needed,
 	// which for the usual push is never.
-	readsTrunk  bool
+	readsTrunk bool
+	// onlyLogs says that no rule can refuse the update.
+	onlyLogs    bool
 	trunkRecord *refdb.Record
 	trunk, old  *objectdb.Root
 	// oldID is where the first move began, and judged has what the moves so far have brought.
@@ -50,7 +51,7 @@ func (h *history) walk(ctx context.Context, m move) error {
 	if h.update = nil; h.judged == nil {
 		h.judged, h.oldID = map[object.ID]bool{}, m.from
 	}
-	u := &rules.Update{Objects: h}
+	u := &rules.Update{Objects: h, Merged: m.isMerged, Clean: &h.push.clean, SignedByQueue: h.signedByQueue}
 	tip, content, err := h.peelTo(ctx, m.to)
 	if err != nil {
 		return err
@@ -70,7 +71,10 @@ func (h *history) walk(ctx context.Context, m move) error {
 		if n.Type != object.TypeCommit && n.Type != object.TypeTag {
 			return nil
 		}
-		added := rules.Added{ID: n.ID, Type: n.Type, Tree: n.Tree, Landed: len(n.Landed) > 0}
+		added := rules.Added{ID: n.ID, Type: n.Type, Tree: n.Tree}
+		if len(n.Landed) > 0 {
+			added.CopyOf = n.Landed[0]
+		}
 		for _, id := range n.Parents {
 			added.ParentTrees = append(added.ParentTrees, h.nodes.get(id).Tree)
 		}
@@ -88,6 +92,10 @@ func (h *history) walk(ctx context.Context, m move) error {
 		h.update = u
 	}
 	return err
+}
+
+func (h *history) signedByQueue(commit []byte) bool {
+	return objectdb.SignedByQueue(h.push.Repo, commit)
 }
 
 // peelTo follows tags. It returns the commit at which they end, if they do, and what they end at.
@@ -121,7 +129,7 @@ func (h *history) descend(
 			return nil
 		}
 		n, err := h.node(ctx, id)
-		if err != nil {
+		if err = cmp.Or(err, h.checkAllowance(ctx)); err != nil {
 			return err
 		}
 		if stop, err := stops(n); stop || err != nil {
@@ -191,17 +199,16 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 }
 
 // readTrunk returns a record by which an update may be accepted. If trunk only grows, an old one excuses no more than the truth
-// would. Otherwise it may have commits that were since forced away, so it serves only while trunk's shard is silent.
+// would. Otherwise it may have commits that were since forced away, so the update fails while trunk's shard is silent.
 func (h *history) readTrunk(ctx context.Context) (*refdb.Record, error) {
 	repo, db := h.push.Repo, h.push.store.RefDB
-	if rule := repo.RuleFor(repo.Trunk); !rule.NoForce || !rule.NoDelete {
-		brief, cancel := context.WithTimeout(ctx, timeouts.Optional)
-		defer cancel()
-		if record, err := db.Read(brief, repo.ID, repo.Trunk); err == nil {
-			return record, nil
+	if rule := repo.RuleFor(repo.Trunk); h.onlyLogs || rule.NoForce && rule.NoDelete {
+		recent, err := db.RecentTrunk(ctx, repo)
+		if err != nil || h.onlyLogs || !refdb.HasMark(recent.Options, MirrorMark) { // A mirror may force even a protected trunk.
+			return recent, err
 		}
 	}
-	return db.RecentTrunk(ctx, repo)
+	return db.Read(ctx, repo.ID, repo.Trunk)
 }
 
 func (n *node) stored() *objectdb.Root { return &objectdb.Root{Root: n.Root, Line: n.on} }
@@ -265,10 +272,17 @@ func (h *history) mergeBases(ctx context.Context, tip *node) (bases []*node, _ e
 
 // Hold implements rules.Objects.
 func (h *history) Hold(ctx context.Context, id object.ID) ([]byte, error) {
-	if h.workUntil > 0 && budget.Worked(ctx) > h.workUntil {
-		return nil, errLongJudgement
+	if err := h.checkAllowance(ctx); err != nil {
+		return nil, err
 	}
 	return h.hold(ctx, id)
+}
+
+func (h *history) checkAllowance(ctx context.Context) error {
+	if h.workUntil > 0 && budget.Worked(ctx) > h.workUntil {
+		return errLongJudgement
+	}
+	return nil
 }
 
 // Size implements rules.Objects.

@@ -42,14 +42,14 @@ func (p *push) receive(ctx context.Context, own *line.Line) error {
 	return p.incoming.err
 }
 
-func (p *push) readPack(ctx context.Context, own *line.Line) error {
+func (p *push) readPack(ctx context.Context, own *line.Line) (err error) {
 	var sent io.Reader
 	if p.Pack != nil {
 		sent = bytes.NewReader(p.Pack)
-	} else if p.Upload != nil {
-		sent = p.Upload
-	} else {
+	} else if p.Upload == nil {
 		return nil
+	} else if sent, err = p.keepToShow(ctx); err != nil {
+		return err
 	}
 	limits := p.pusher.config.Limits
 	if p.Pack == nil {

@@ -121,6 +121,7 @@ type push struct {
 	incoming *incoming
 	holders  holders
 	awaited  objectdb.Awaited
+	judging
 	// forwarded is set at a shard's leader that does the push for a gateway.
 	forwarded *forwarded
 	// salvaging is set for a Salvage, and for a push with no pack once it has met a lost one.
@@ -156,7 +157,9 @@ type push struct {
 }
 
 func (s *Pusher) begin(req Request) *push {
-	return &push{Request: req, store: s.store, pusher: s, incoming: &incoming{}, format: protocol.FormatOf(req.Commands)}
+	p := &push{Request: req, store: s.store, pusher: s, incoming: &incoming{}, format: protocol.FormatOf(req.Commands)}
+	p.clean.Add(req.Clean)
+	return p
 }
 
 // isSmallAndSingle reports whether the push is the usual kind: one ref, and at most a pack that is all in memory.

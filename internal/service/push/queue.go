@@ -22,6 +22,8 @@ type Merges struct {
 	Landed map[object.ID][]object.ID
 	// Known are objects of Pack that the queue has hashed already.
 	Known []packfile.Known
+	// Clean are files in which Extract has found no secret at all.
+	Clean []object.ID
 	// ByQueue is set by the queue of a branch that requires checks. It may write its own refs, and has seen to the approvals.
 	ByQueue bool
 	// Also is as in a refdb.Update.
@@ -44,11 +46,16 @@ func (m *Merges) earlierSteps(ref string) []Step {
 
 // merges returns a move for each merged change, or nil if no rule binds any. Extract has judged the commits as they were
 // pushed, but a merge may join two files into one that is too large, or follow a rename to a path that is denied.
+//
+// A copy also loses its signature, and a squash has a new message. Trunk's pass everywhere, but no other branch could be merged afterwards.
 func (p *push) merges(repo *cluster.Repo) (moves []move) {
-	from := p.Onto
+	from, kinds := p.Onto, []rules.Kind{rules.Size, rules.Secrets, rules.Paths}
+	if !repo.MeantAsTrunk(p.Branch) {
+		kinds = append(kinds, rules.Messages, rules.Signatures)
+	}
 	for _, step := range p.Steps {
-		bound := rules.Binding(repo, p.Branch, step.Pusher).Of(rules.Size, rules.Secrets, rules.Paths).Enforced()
-		moves = append(moves, move{ref: p.Branch, from: from, to: step.Tip, pusher: step.Pusher, user: step.User, rules: bound})
+		bound := rules.Binding(repo, p.Branch, step.Pusher).Of(kinds...).Enforced()
+		moves = append(moves, move{ref: p.Branch, from: from, to: step.Tip, isMerged: true, pusher: step.Pusher, user: step.User, rules: bound})
 		from = step.Tip
 	}
 	if !slices.ContainsFunc(moves, func(m move) bool { return len(m.rules) > 0 }) {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
@@ -16,8 +18,28 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 )
 
-// maxLogOnlyWorkBytes keeps the rules that only log from spending a push's budget.
+// maxLogOnlyWorkBytes is what the rules that only log may spend on all the refs of a push, besides its own budget.
 const maxLogOnlyWorkBytes = 1 << 30
+
+// judging is what the judgements of one push share.
+type judging struct {
+	clean rules.CleanBlobs
+	shown shownPack
+	// logUntil is the work at which the rules that only log must stop, once beganLogging is done.
+	logUntil     int64
+	beganLogging sync.Once
+}
+
+// allowLogging returns logUntil.
+func (p *push) allowLogging(ctx context.Context) int64 {
+	p.beganLogging.Do(func() {
+		p.logUntil = budget.Worked(ctx) + maxLogOnlyWorkBytes
+		if p.forwarded == nil { // A leader hands long work back.
+			budget.Allow(ctx, maxLogOnlyWorkBytes)
+		}
+	})
+	return p.logUntil
+}
 
 // A move is a part of an update that is judged by itself. A push has one, and the merge queue's has one for each change.
 type move struct {
@@ -25,7 +47,9 @@ type move struct {
 	ref      string
 	from, to object.ID
 	// toMerge says that the queue is to merge the new commit into the ref, so its tree does not replace the ref's.
-	toMerge      bool
+	toMerge bool
+	// isMerged says that the queue has done so, and made the new commit.
+	isMerged     bool
 	pusher, user string
 	rules        rules.Set
 }
@@ -64,14 +88,15 @@ func (p *push) asksService(u *update) bool { return len(p.rulesOn(p.Repo, u).Of(
 // judge applies the rules on content, and returns what is left to do once the update is known to be sound: to ask the
 // operator's service. It must come before the graph is planned.
 func (g *graph) judge(ctx context.Context, u *update) (ask func() error, _ error) {
-	p := g.push
-	moves := p.moves(cmp.Or(u.rules, p.Repo), u, u.current.Tip)
+	p, repo := g.push, cmp.Or(u.rules, g.push.Repo)
+	moves := p.moves(repo, u, u.current.Tip)
 	if len(moves) == 0 {
 		return func() error { return nil }, nil
 	}
 	// A recent record of trunk will do to accept an update. Only the truth about trunk and the ref may refuse it.
 	trunk := cmp.Or(p.comingTrunk, p.Repo.Trunk)
-	h := &history{graph: g, readsTrunk: moves[0].ref != trunk}
+	enforced := p.rulesOn(repo, u).Enforced()
+	h := &history{graph: g, readsTrunk: moves[0].ref != trunk && p.Repo.TrunkExcuses(moves[0].ref, enforced), onlyLogs: len(enforced) == 0}
 	found, err := h.judge(ctx, moves)
 	if err == nil && len(found) > 0 {
 		if h, found, err = h.confirm(ctx, u, trunk, moves, found); err != nil && !refuses(found) {
@@ -95,6 +120,9 @@ func (h *history) judge(ctx context.Context, moves []move) ([]rules.Violation, e
 		local := m.rules.Of(rules.Size, rules.Secrets, rules.Paths, rules.Messages, rules.Signatures)
 		enforced, logOnly := local.Enforced(), local.LogOnly()
 		var found []rules.Violation
+		if h.onlyLogs {
+			h.workUntil = h.push.allowLogging(ctx)
+		}
 		err := h.walk(ctx, m)
 		if err == nil && len(enforced) > 0 {
 			found, err = enforced.Judge(ctx, h.update)
@@ -108,7 +136,7 @@ func (h *history) judge(ctx context.Context, moves []move) ([]rules.Violation, e
 			}
 		}
 		if err == nil && len(logOnly) > 0 {
-			h.workUntil = budget.Worked(ctx) + maxLogOnlyWorkBytes
+			h.workUntil = h.push.allowLogging(ctx)
 			found, err = logOnly.Judge(ctx, h.update)
 			h.workUntil = 0
 		}
@@ -152,7 +180,7 @@ func (h *history) confirm(
 	if err != nil {
 		return h, found, err
 	}
-	again := &history{graph: newGraph(s), readsTrunk: true, trunkRecord: records[1]}
+	again := &history{graph: newGraph(s), readsTrunk: true, onlyLogs: h.onlyLogs, trunkRecord: records[1]}
 	defer again.reset(ctx)
 	confirmed, err := again.judge(ctx, moves)
 	if err != nil {
@@ -194,13 +222,47 @@ func (p *push) ask(ctx context.Context, u *update, h *history, m move) error {
 		}
 	}
 	found, err := services.Ask(ctx, p.store.Keys(), rules.Question{
-		Repository: p.Repo.Name, Ref: m.ref, Queue: m.toMerge, Before: m.from, After: m.to, Credential: m.pusher, User: m.user, Pack: p.Pack,
+		Repository: p.Repo.Name, Ref: m.ref, Queue: m.toMerge, Before: m.from, After: m.to, Credential: m.pusher, User: m.user,
+		Pack: p.packToShow(),
 	}, h.update)
 	if err != nil && len(services.Enforced()) > 0 {
 		return err
 	}
 	u.asked = question
 	return p.report(u, []move{m}, m.blame(found))
+}
+
+// maxShownPackBytes bounds the pack that a service is sent (I7).
+const maxShownPackBytes = 1 << 20
+
+// shownPack keeps an Upload for the operator's services, unless it is too large.
+type shownPack struct {
+	data    []byte
+	isLarge bool
+}
+
+func (s *shownPack) Write(p []byte) (int, error) {
+	if s.isLarge = s.isLarge || len(s.data)+len(p) > maxShownPackBytes; s.isLarge {
+		s.data = nil
+	} else {
+		s.data = append(s.data, p...)
+	}
+	return len(p), nil
+}
+
+// keepToShow returns a reader of the Upload. Only a repository that has a service pays for a copy.
+func (p *push) keepToShow(ctx context.Context) (io.Reader, error) {
+	if !slices.ContainsFunc(p.Repo.ContentRules, func(r cluster.ContentRule) bool { return r.Asks() }) {
+		return p.Upload, nil
+	}
+	return io.TeeReader(p.Upload, &p.shown), budget.Count(ctx, maxShownPackBytes)
+}
+
+func (p *push) packToShow() []byte {
+	if p.Pack != nil {
+		return p.Pack
+	}
+	return p.shown.data
 }
 
 // judgeDeletion asks the operator's services. No other rule has anything to look at.

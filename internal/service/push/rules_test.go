@@ -1,12 +1,14 @@
 package push_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,12 +18,16 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/service/rules"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -344,5 +350,112 @@ func BenchmarkRules(b *testing.B) {
 			b.ReportMetric(float64(work)/float64(b.N), "work-B/op")
 			b.ReportMetric(float64(c.Refs.Counts().Reads-before.Reads)/float64(b.N), "reads/op")
 		})
+	}
+}
+
+// withoutTrunk is a store in which trunk's shard is out of reach.
+type withoutTrunk struct {
+	refstore.Store
+	cut bool
+}
+
+func (s *withoutTrunk) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := s.Store.Read(ctx, queries...)
+	for i, q := range queries {
+		if s.cut && strings.HasPrefix(q.Key.Name, Trunk) {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func TestATrunkThatMayHaveBeenForcedExcusesNothingUnread(t *testing.T) {
+	for name, test := range map[string]struct{ protected, mirrored, logOnly, taken bool }{
+		"forceable": {}, "mirrored": {protected: true, mirrored: true}, "protected": {protected: true, taken: true}, "logged": {logOnly: true, taken: true},
+	} {
+		c, git, first := start(t)
+		c.SetGrace(time.Hour)
+		store := &withoutTrunk{Store: c.Refs}
+		far, tip := c.Gateway(store, c.Packs), edits(git, first, "docs/c", 1)
+		req := c.Request(Trunk, first, tip, git.Pack(tip, first))
+		if test.mirrored {
+			req.Options = push.MirrorMark
+		}
+		if err := far.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+		if test.protected {
+			c.Repo.Rules = cluster.NewRepo("").Rules
+		}
+		c.Repo.ContentRules, store.cut = []cluster.ContentRule{fixedDocs}, true
+		c.Repo.ContentRules[0].LogOnly = test.logOnly
+		if err := far.Try(topic, tip, nil); test.taken && err != nil || !test.taken && !errors.Is(err, refstore.ErrUnavailable) {
+			t.Errorf("%s: the push ended with %v", name, err)
+		}
+	}
+}
+
+func TestAMergeThatOnlyMovesAFileBringsNothingNew(t *testing.T) {
+	c, git, first := start(t)
+	large := func(end string) string { return strings.Repeat("x", 10_001) + end }
+	base := git.Commit(Files{"large": large("")}, first)
+	moved, edited := git.Commit(Files{"large": "", "moved": large("")}, base), git.Commit(Files{"large": large("more")}, base)
+	c.Push(Trunk, edited, git.Pack(edited, first))
+	c.Repo.ContentRules = []cluster.ContentRule{smallFiles}
+	c.Push(topic, moved, git.Pack(moved, base))
+	other := git.Commit(Files{"large": "", "moved": large("other")}, moved, edited)
+	wantRule(t, c.Try(topic, other, git.Pack(other, moved, edited)), smallFiles)
+	merged := git.Commit(Files{"large": "", "moved": large("more")}, moved, edited)
+	c.Push(topic, merged, git.Pack(merged, moved, edited))
+}
+
+func TestRulesDoNotSpendTheBudgetOfAPushOfManyRefs(t *testing.T) {
+	const fileBytes, tags = 1 << 20, 40
+	logged := noSecrets
+	logged.LogOnly = true
+	// A file that has a secret is searched for each ref, which only the rules that log may pay for.
+	for ending, rule := range map[string]cluster.ContentRule{"": noSecrets, " " + fakeToken(1): logged} {
+		c, git, first := start(t)
+		tip := git.Commit(Files{"lock": strings.Repeat("x", fileBytes) + ending}, first)
+		if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, c.Push(topic, tip, git.Pack(tip, first)).Line.Name); err != nil {
+			t.Fatal(err)
+		}
+		c.Repo.ContentRules = []cluster.ContentRule{rule}
+		req := c.Request("refs/tags/v", zero, tip, nil)
+		for i := range tags {
+			req.Commands = append(req.Commands, protocol.Update{Ref: fmt.Sprint("refs/tags/v", i), New: tip})
+		}
+		limits := budget.Push
+		limits.WorkBytes = tags * fileBytes / 2
+		ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
+		for _, result := range c.Pusher.Push(ctx, req) {
+			if result.Err != nil {
+				t.Fatalf("under %+v: %v", rule, result.Err)
+			}
+		}
+		spending.End()
+	}
+}
+
+func TestTheOperatorsServiceIsSentASmallPackThatCameAsAStream(t *testing.T) {
+	c, git, first := start(t)
+	packs := make(chan []byte, 1)
+	service := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var q rules.Question
+		_ = json.NewDecoder(r.Body).Decode(&q) // It then has no pack.
+		packs <- q.Pack
+	}))
+	defer service.Close()
+	c.Repo.ContentRules = []cluster.ContentRule{{ID: "4", Name: "ours", Ask: cluster.Webhook{URL: service.URL, Secret: "s"}}}
+	for size, isSent := range map[int]bool{100: true, 1_000_000: true, 1 << 20: false} {
+		tip := git.Commit(Files{"file": string(storetest.Random(size))}, first)
+		req, pack := c.Request(fmt.Sprint(topic, size), zero, tip, nil), git.Pack(tip, first)
+		req.Upload = bytes.NewReader(pack)
+		if err := c.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+		if got := <-packs; isSent && !bytes.Equal(got, pack) || !isSent && got != nil {
+			t.Errorf("of a pack of %d bytes, the service got %d", len(pack), len(got))
+		}
 	}
 }

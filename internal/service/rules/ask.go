@@ -183,3 +183,28 @@ func ask(ctx context.Context, keys auth.Keys, rule *cluster.ContentRule, q Quest
 	v.Commit = q.After
 	return v
 }
+
+// FindUnshown returns a path that one of some new commits changes, and none of the pushed ones from which they are made, or "".
+// A service is asked only about the pushed ones.
+func FindUnshown(ctx context.Context, objects Objects, pushed, made []Added) (unshown string, err error) {
+	changed := map[string]bool{}
+	for i := 0; i < len(pushed) && err == nil; i++ {
+		err = diff(ctx, objects, pushed[i].Tree, pushed[i].ParentTrees, func(changes []change) (err error) {
+			for i := 0; i < len(changes) && err == nil; i++ {
+				if path := changes[i].path; !changed[path] {
+					changed[path], err = true, budget.Hold(ctx, changeBytes+len(path))
+				}
+			}
+			return err
+		})
+	}
+	for i := 0; i < len(made) && err == nil && unshown == ""; i++ {
+		err = diff(ctx, objects, made[i].Tree, made[i].ParentTrees, func(changes []change) error {
+			if at := slices.IndexFunc(changes, func(c change) bool { return !changed[c.path] }); at >= 0 {
+				unshown = shown(changes[at].path)
+			}
+			return nil
+		})
+	}
+	return unshown, err
+}

@@ -43,6 +43,12 @@ type Update struct {
 	// there from all of Before, as when a merge brings an old file back. Before is empty if that cannot be so.
 	Tip, Tree object.ID
 	Before    []object.ID
+	// Merged says that the merge queue is making the update, from commits that have passed.
+	Merged bool
+	// SignedByQueue, if not nil, reports whether this repository's merge queue has provably made a commit.
+	SignedByQueue func(commit []byte) bool
+	// Clean may be nil.
+	Clean *CleanBlobs
 }
 
 // Added is one object of an Update.
@@ -52,8 +58,16 @@ type Added struct {
 	// Tree is a commit's, and ParentTrees are those of its parents.
 	Tree        object.ID
 	ParentTrees []object.ID
-	// Landed says that the merge queue made the commit, from ones whose signatures it had to leave out.
-	Landed bool
+	// CopyOf is not zero if the merge queue made the commit from others, and is one of those.
+	CopyOf object.ID
+}
+
+// String is the subject of a refusal.
+func (a Added) String() string {
+	if a.CopyOf.IsZero() {
+		return fmt.Sprintf("%s %s", a.Type, a.ID)
+	}
+	return fmt.Sprintf("%s %s, which the merge queue made from %s,", a.Type, a.ID, a.CopyOf)
 }
 
 // errDone ends a judgement that has nothing more to find.
@@ -69,6 +83,8 @@ type judgement struct {
 	at Added
 	// replaced is what that commit takes out of its parents' trees.
 	replaced replaced
+	// leftByMerge is nil until isMovedByMerge needs it.
+	leftByMerge map[object.ID]bool
 }
 
 // Judge returns the first violation of each rule, and stops at the first of a rule that is enforced. It leaves the
@@ -91,7 +107,7 @@ func (s Set) Judge(ctx context.Context, u *Update) ([]Violation, error) {
 
 func (j *judgement) all(ctx context.Context) error {
 	for _, j.at = range j.Added {
-		j.replaced = replaced{}
+		j.replaced, j.leftByMerge = replaced{}, nil
 		if err := j.object(ctx); err != nil {
 			return err
 		}
@@ -120,7 +136,7 @@ func (j *judgement) apply(kind Kind, path string, test func(*compiled) string) e
 		if fault == "" {
 			continue
 		}
-		v := violationOf(rule.ContentRule, fmt.Sprintf("%s %s %s", j.at.Type, j.at.ID, fault))
+		v := violationOf(rule.ContentRule, j.at.String()+" "+fault)
 		v.Commit, v.Path = j.at.ID, shown(path)
 		j.found, j.open = append(j.found, v), slices.Delete(j.open, i, i+1)
 		if i--; !rule.LogOnly || len(j.open) == 0 {
@@ -168,20 +184,25 @@ func (j *judgement) text(ctx context.Context) error {
 	if j.has(Secrets) {
 		found, err := findSecret(ctx, data, 0)
 		if found.name != "" {
-			err = j.apply(Secrets, "", func(*compiled) string { return "has " + found.name + " in its message; take it out" + rewrite })
+			err = j.apply(Secrets, "", func(*compiled) string {
+				return "has " + found.name + " in its message; " + j.advice("take it out"+rewrite)
+			})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if j.at.Type == object.TypeTag {
+	// The queue cannot sign for anyone, but both parents of its merge commits are judged in their own right. Its copies get no
+	// such pass, since nothing says which rules their originals met.
+	isQueuesMerge := len(j.at.ParentTrees) == 2 && j.SignedByQueue != nil && j.SignedByQueue(data)
+	if j.at.Type == object.TypeTag || isQueuesMerge {
 		return nil
 	}
 	err = j.apply(Messages, "", func(r *compiled) string {
-		if j.isVouchedFor(r) || r.message.Match(messageOf(data)) {
+		if r.message.Match(messageOf(data)) {
 			return ""
 		}
-		return fmt.Sprintf("has a message that does not match %#.200q; reword it%s", r.Message, rewrite)
+		return fmt.Sprintf("has a message that does not match %#.200q; %s", r.Message, j.advice("reword it"+rewrite))
 	})
 	if err != nil || !j.has(Signatures) {
 		return err
@@ -190,16 +211,23 @@ func (j *judgement) text(ctx context.Context) error {
 		return err
 	}
 	return j.apply(Signatures, "", func(r *compiled) string {
-		if fault := r.signers.fault(j.at.ID, data); fault != "" && !j.isVouchedFor(r) {
-			return fault + "; sign your commits with a listed key, as with git rebase -f -S, and push again"
+		if fault := r.signers.fault(j.at.ID, data); fault != "" {
+			return fault + "; " + j.advice("sign your commits with a listed key, as with git rebase -f -S, and push again")
 		}
 		return ""
 	})
 }
 
-// isVouchedFor reports whether the merge queue made the commit from ones that a rule was applied to. That is known only of a rule
-// for every branch. Otherwise the queue of any other branch would launder commits.
-func (j *judgement) isVouchedFor(r *compiled) bool { return j.at.Landed && r.Covers("refs/heads/*") }
+// advice says what to do about a commit's message or signature, given what its author could.
+func (j *judgement) advice(own string) string {
+	switch {
+	case j.Merged:
+		return "the queue's copies quote messages and drop signatures, so push the change with -o merge, which keeps its commits as they are"
+	case !j.at.CopyOf.IsZero():
+		return "have a credential that the rule exempts bring it, or " + own
+	}
+	return own
+}
 
 // messageOf returns a commit's message in UTF-8, without the line ends that close it.
 func messageOf(commit []byte) []byte {
@@ -233,9 +261,9 @@ func (j *judgement) paths(changes []change, advice string) error {
 	for i := range changes {
 		c := &changes[i]
 		err := j.apply(Paths, c.path, func(r *compiled) string {
-			for _, glob := range r.DenyPaths {
-				if denies(glob, c) {
-					return fmt.Sprintf("changes %q, and %.200q may not change; %s", shown(c.path), glob, advice)
+			for _, denied := range r.paths {
+				if denied.denies(c) {
+					return fmt.Sprintf("changes %q, and %.200q may not change; %s", shown(c.path), denied.glob, advice)
 				}
 			}
 			return ""
@@ -250,6 +278,20 @@ func (j *judgement) paths(changes []change, advice string) error {
 func (j *judgement) file(ctx context.Context, c *change) error {
 	size, err := j.Objects.Size(ctx, c.id)
 	if err != nil {
+		return err
+	}
+	mayBreak := slices.ContainsFunc(j.open, func(r *compiled) bool { return r.kind == Size && size > r.MaxFileBytes })
+	if !mayBreak && j.has(Secrets) {
+		isClean, err := j.isClean(ctx, c.id, size)
+		if err != nil {
+			return err
+		}
+		mayBreak = !isClean
+	}
+	if !mayBreak {
+		return nil
+	}
+	if moved, err := j.isMovedByMerge(ctx, c.id); moved || err != nil {
 		return err
 	}
 	err = j.apply(Size, c.path, func(r *compiled) string {
@@ -269,6 +311,26 @@ func (j *judgement) file(ctx context.Context, c *change) error {
 		return err
 	}
 	return j.apply(Secrets, c.path, func(*compiled) string { return fault })
+}
+
+// isMovedByMerge reports whether a merge has taken a file from a path at which one parent had it. The combined diff lacks
+// such a path if another parent had no file there, as when one side renames what the other edits.
+func (j *judgement) isMovedByMerge(ctx context.Context, blob object.ID) (moved bool, err error) {
+	if len(j.at.ParentTrees) < 2 {
+		return false, nil
+	}
+	if j.leftByMerge == nil {
+		j.leftByMerge = map[object.ID]bool{}
+		for i := 0; i < len(j.at.ParentTrees) && err == nil; i++ {
+			err = diff(ctx, j.Objects, j.at.Tree, j.at.ParentTrees[i:i+1], func(changes []change) error {
+				for _, c := range changes {
+					j.leftByMerge[c.before[0]] = true
+				}
+				return nil
+			})
+		}
+	}
+	return j.leftByMerge[blob], err
 }
 
 func overLimit(size, limit int64) string {

@@ -2,14 +2,17 @@ package rules
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/bmatcuk/doublestar/v4"
 
 	"coppice.dev/coppice/internal/git/object"
 )
 
-// checkGlobs refuses a glob that would protect less than its author meant.
+// checkGlobs refuses a glob that cannot be applied.
 func checkGlobs(globs []string) error {
 	for _, glob := range globs {
 		if !doublestar.ValidatePattern(glob) {
@@ -27,17 +30,66 @@ func checkGlobs(globs []string) error {
 	return nil
 }
 
-func trimGlob(glob string) string { return strings.Trim(glob, "/") }
+var escapedWildcard = regexp.MustCompile(`\\[][{}*?\\,!^-]`)
 
-// denies reports whether a glob covers a change. As in Git's pathspecs, a folder's plain name covers all that is in it.
-// A link or a submodule in place of a folder above the glob is covered too, since a checkout would find files through it.
-func denies(glob string, c *change) bool {
-	glob = trimGlob(glob)
-	leadsElsewhere := c.mode.IsSymlink() || c.mode != 0 && c.mode.Type() == object.TypeCommit
-	return doublestar.MatchUnvalidated(glob, c.path) || isBelow(c.path, glob) || leadsElsewhere && isBelow(glob, c.path)
+// CheckTyping refuses a glob that looks right and protects nothing. A stored one still judges, as far as it goes.
+func CheckTyping(globs []string) error {
+	isUnseen := func(r rune) bool { return unicode.IsControl(r) || r == '\uFEFF' }
+	for _, glob := range globs {
+		switch inner := trimGlob(glob); {
+		case strings.ContainsFunc(glob, isUnseen) || strings.TrimSpace(inner) != inner:
+			return fmt.Errorf("%.100q has a control character, or a blank at one end; if the path does too, write ? for that", glob)
+		case strings.Contains(escapedWildcard.ReplaceAllString(glob, ""), `\`):
+			return fmt.Errorf("in %.100q, a backslash escapes no wildcard; write / between folders", glob)
+		}
+	}
+	return nil
 }
 
-func isBelow(path, folder string) bool {
-	rest, ok := strings.CutPrefix(path, folder)
-	return ok && strings.HasPrefix(rest, "/")
+func trimGlob(glob string) string { return strings.Trim(glob, "/") }
+
+// deniedPath is one glob of a rule, as patterns for doublestar.
+type deniedPath struct {
+	glob string
+	// within match what it names, and all that is in those. Above match the folders that lead there.
+	within, above []string
+}
+
+// asText are the sets of wildcards that a glob may mean as text, since the folders of web frameworks and templates have them in their names.
+var asText = []*strings.Replacer{escaping(""), escaping("[]"), escaping("{}"), escaping("[]{}"), escaping(`[]{}\`)}
+
+func escaping(wildcards string) *strings.Replacer {
+	var pairs []string
+	for _, c := range wildcards {
+		pairs = append(pairs, string(c), `\`+string(c))
+	}
+	return strings.NewReplacer(pairs...)
+}
+
+func parseGlob(glob string) (d deniedPath) {
+	add := func(to *[]string, pattern string) {
+		if !slices.Contains(*to, pattern) && doublestar.ValidatePattern(pattern) {
+			*to = append(*to, pattern)
+		}
+	}
+	d.glob = glob
+	for _, escape := range asText {
+		pattern := escape.Replace(trimGlob(glob))
+		add(&d.within, pattern)
+		add(&d.within, pattern+"/**")
+		for i, c := range pattern {
+			if c == '/' && !strings.HasSuffix(pattern[:i], "**") { // That would deny every link.
+				add(&d.above, pattern[:i])
+			}
+		}
+	}
+	return d
+}
+
+// denies reports whether the glob covers a change. As in Git's pathspecs, a folder covers all that is in it.
+// A link or a submodule in place of a folder above the glob is covered too, since a checkout would find files through it.
+func (d deniedPath) denies(c *change) bool {
+	matches := func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, c.path) }
+	leadsElsewhere := c.mode.IsSymlink() || c.mode != 0 && c.mode.Type() == object.TypeCommit
+	return slices.ContainsFunc(d.within, matches) || leadsElsewhere && slices.ContainsFunc(d.above, matches)
 }

@@ -122,6 +122,7 @@ func Check(r *cluster.ContentRule) error {
 type compiled struct {
 	*cluster.ContentRule
 	kind    Kind
+	paths   []deniedPath
 	message *regexp.Regexp
 	signers *signers
 }
@@ -133,6 +134,9 @@ func compile(r *cluster.ContentRule) (c *compiled, err error) {
 		err = errors.New("a rule has exactly one of: a largest size of file, secrets, denied paths, a pattern for messages, signers, or a service to ask")
 	case Paths:
 		err = checkGlobs(r.DenyPaths)
+		for _, glob := range r.DenyPaths {
+			c.paths = append(c.paths, parseGlob(glob))
+		}
 	case Messages:
 		if c.message, err = cached(patterns, r.Message, regexp.Compile); err != nil {
 			err = fmt.Errorf("the pattern for messages is not valid: %.300s", err.Error())

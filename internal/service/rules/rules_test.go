@@ -1,8 +1,10 @@
 package rules
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -110,22 +113,55 @@ func TestAGlobCoversWhatItsAuthorMeant(t *testing.T) {
 		{".github/**", ".githubx/a", object.ModeFile, false},
 		{"/ci/", "ci/deep/a", 0, true},
 		{"ci", "cities", object.ModeFile, false},
-		{"ci/*", "ci/deep/a", object.ModeFile, false},
+		{"ci/*", "ci/deep/a", object.ModeFile, true},
+		{"ci/*.yml", "ci/deep/a.yml", object.ModeFile, false},
+		{"**/.github", ".github/workflows/ci.yml", object.ModeFile, true},
+		{"**/.github", "link", object.ModeSymlink, false},
+		{"services/*/deploy", "services/pay/deploy/prod.yml", 0, true},
+		{"apps/*/deploy/**", "apps/web", object.ModeSymlink, true},
+		{"app/[id]/*.{ts,js}", "app/[id]/page.ts", object.ModeFile, true},
+		{`app/\[id\]`, "app/[id]/page.ts", object.ModeFile, true},
+		{"app/[id]", "app/i/page.ts", object.ModeFile, true},
 		{"**/*.pem", "a.pem", object.ModeFile, true},
 		{"**/*.pem", "a/b/\xff\n.pem", object.ModeFile, true},
 		{"ci/jobs/**", "ci", object.ModeSymlink, true},
 		{"ci/jobs/**", "ci", object.ModeSubmodule, true},
 		{"ci/jobs/**", "ci", object.ModeFile, false},
 	} {
-		if err := checkGlobs([]string{c.glob}); err != nil || denies(c.glob, &change{path: c.path, mode: c.mode}) != c.want {
+		if err := checkNew(c.glob); err != nil || parseGlob(c.glob).denies(&change{path: c.path, mode: c.mode}) != c.want {
 			t.Errorf("%+v does not hold (%v)", c, err)
 		}
 	}
-	for _, glob := range []string{"", "/", "a//b", "./a", "a/**.yml", "[a"} {
-		if checkGlobs([]string{glob}) == nil {
+	for _, glob := range []string{"", "/", "a//b", "./a", "a/**.yml", "[a", `ci\build.sh`, "ci/\r", "ci/ ", " ci", "\uFEFFci"} {
+		if checkNew(glob) == nil {
 			t.Errorf("%q was accepted", glob)
 		}
 	}
+}
+
+func checkNew(glob string) error {
+	return cmp.Or(checkGlobs([]string{glob}), CheckTyping([]string{glob}))
+}
+
+func FuzzARuleForAPathOrItsFolderProtectsItOrIsRefused(f *testing.F) {
+	chance, pieces := mathrand.New(mathrand.NewPCG(1, 0)), strings.Fields(`a b / / [ ] { } , * ? \ ! ^ - é [id] {{x}}`)
+	for range 2000 {
+		path := "a"
+		for range chance.IntN(7) {
+			path += pieces[chance.IntN(len(pieces))]
+		}
+		f.Add(path)
+	}
+	f.Fuzz(func(t *testing.T, path string) {
+		if checkNew(path) != nil || trimGlob(path) != path || !utf8.ValidString(path) {
+			return
+		}
+		for _, file := range []string{path, path + "/deep/file"} {
+			if !parseGlob(path).denies(&change{path: file, mode: object.ModeFile}) {
+				t.Errorf("%q does not protect %q", path, file)
+			}
+		}
+	})
 }
 
 // signing has Git sign commits with a listed key and a stranger's, and returns the text that lists the first.

@@ -86,7 +86,7 @@ type Request struct {
 // Budget is what one request has spent. It is safe for concurrent use.
 type Budget struct {
 	Request
-	worked, written, earned atomic.Int64
+	worked, written, earned, allowed atomic.Int64
 	// sliceEnd is how much work the request may have done before it must queue for another slice.
 	sliceEnd atomic.Int64
 	ended    atomic.Bool
@@ -158,6 +158,13 @@ func Earn(ctx context.Context, bytes int) {
 	}
 }
 
+// Allow lets a request do more work, for a task beside its own that bounds itself.
+func Allow(ctx context.Context, bytes int64) {
+	if b := from(ctx); b != nil {
+		b.allowed.Add(bytes)
+	}
+}
+
 // Progress is how many bytes the request has moved or worked on.
 func (b *Budget) Progress() int64 { return b.earned.Load() + b.worked.Load() }
 
@@ -168,7 +175,7 @@ func Work[N int | int64](ctx context.Context, bytes N) error {
 		return err
 	}
 	worked := b.worked.Add(int64(bytes))
-	if worked-b.WorkRatio*b.earned.Load() > b.WorkBytes {
+	if worked-b.WorkRatio*b.earned.Load()-b.allowed.Load() > b.WorkBytes {
 		return spend("work", "it needs far more work than its size explains")
 	}
 	if worked > b.sliceEnd.Load() {
