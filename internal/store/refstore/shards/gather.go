@@ -77,7 +77,11 @@ func (c *Client) gatherOnce(
 ) (results []partialResult, complete bool, err error) {
 	answers := make(chan partialResult, len(waiting))
 	for s := range waiting {
-		ask(s, answers)
+		if r.Partial && c.Down(s.ID) { // It would get the calls of every gateway just as it came back.
+			answers <- partialResult{shard: s, err: errDown}
+		} else {
+			ask(s, answers)
+		}
 	}
 	covered, recheck := slotsOutside(r), minPartialWait
 	for len(waiting) > 0 && covered.Len() < cluster.Slots {
