@@ -72,6 +72,7 @@ func loadFlags(cmd *cobra.Command, c *bench.Config) {
 	f.Float64Var(&c.TrunkRate, "trunk", c.TrunkRate, "changes a minute to trunk, by fetch, rebase and push")
 	f.Float64Var(&c.QueueRate, "queue", 0, "changes a minute to refs/for/main, from stale clones")
 	f.IntVar(&c.Racers, "racers", 0, "writers that race for trunk without pause")
+	f.StringVar(&c.RacerName, "racer-name", "", "the user `name` that all racers share (default: one each)")
 	f.Float64Var(&c.ReleaseRate, "releases", 0, "new annotated tags a minute")
 	f.StringVar(&c.Fleet, "fleet", "", "give each user a confined token and each reader a read token, of this `kind`: stored or minted")
 	f.BoolVar(&c.SSH, "ssh", false, "with --cluster, add a key and use SSH")

@@ -55,6 +55,7 @@ type Config struct {
 	TrunkRate float64 // changes a minute that reach trunk by fetch, rebase and push
 	QueueRate float64 // changes a minute that reach it through refs/for/main, from stale clones
 	Racers    int     // writers that race for trunk without pause
+	RacerName string  // the user name that they share, if any
 
 	ReleaseRate float64 // new tags a minute, which every default fetch is listed
 

@@ -131,7 +131,7 @@ func (r *run) startLoad(ctx context.Context) {
 		r.loop(ctx, 0, r.push)
 	}
 	for i := range r.Racers {
-		racer := &user{name: fmt.Sprintf("%s-racer-%d", r.name, i)}
+		racer := &user{name: cmp.Or(r.RacerName, fmt.Sprintf("%s-racer-%d", r.name, i))}
 		r.catchUp(racer)
 		r.loop(ctx, 0, func(due time.Time) { r.race(ctx, racer, due) })
 	}
