@@ -72,6 +72,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [unlisting-by-hand](unlisting-by-hand.md): Only an administrator unlists.
 - [exact-listings](exact-listings.md): Showing a caller all of its refs, in the simple form.
 - [names](names.md): Callers' names on their shard's members, with quorums and no log. It was replaced.
+- [whole-listings](whole-listings.md): Only a stated count shortens a listing.
 - [names-in-the-log](names-in-the-log.md): Callers' names as sets beside their rows.
 - [cheaper-keys](cheaper-keys.md): What notices and names cost a shard, and the figures against 0.4.
 - [rows](rows.md): Keeping a caller's tips in two slots.

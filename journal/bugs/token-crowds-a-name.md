@@ -1,4 +1,4 @@
-# Open: another token can crowd what a user name has
+# Another token could crowd what a user name has
 
 **Found by** a model testing [exact listings](../exact-listings.md) from outside.
 
@@ -16,6 +16,10 @@ What a stored credential has itself pushed or named is safe from every other. Wh
 **What has ended.** Each stored credential has [names](../names.md) and [rows](../rows.md) of its own, so the first three are gone. Other credentials share the room in one listing fairly,
 and a fetch that is sent a pack says if any was cut.
 
-**What is left** is the last: tokens of one parent are one owner, and share one set of names. Give each its own user name.
+**Fix of the last.** Past 50,000, a minted token's own refs are those that its patterns let it change, and the rest count as another token's. Nothing stored changed.
 
-**Test.** `TestNoOtherTokenCrowdsOutAnEarlierTokensNames`. `TestNoSiblingBlocksAMintedToken` is expected to fail.
+**Cost.** Each such listing first reads 50,001 refs, to find that it is past the bound. A member of 0.5 ignores the patterns, so the listing fails as before.
+
+**What is left.** Siblings still share one set of names, and one record of rows. Only a user name that the parent fixes would part them.
+
+**Test.** `TestNoOtherTokenCrowdsOutAnEarlierTokensNames`, `TestNoSiblingBlocksAMintedToken` and `TestNoSiblingFailsATokenWhoseRefsItCannotChange`.

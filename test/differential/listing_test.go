@@ -109,7 +109,8 @@ func (g *listingGame) fetchByName(user, name string) {
 // restack fetches a folder of branches, whoever made them, rewrites each, and pushes them all with leases. Another user may get in between.
 func (g *listingGame) restack(user string) {
 	const folder = "refs/heads/agents/"
-	hidesTags := func(ref string) bool { return strings.HasPrefix(ref, "refs/tags/") && isUnlisted(ref) }
+	hides := g.outOfScope(user)
+	hidesTags := func(ref string) bool { return strings.HasPrefix(ref, "refs/tags/") && hides(ref) }
 	g.mustEqual(user, "fetch --prune origin +"+folder+"*:refs/remotes/origin/agents/*", hidesTags)
 	var stack []string
 	for _, ref := range slices.Sorted(maps.Keys(g.stockTips())) {
@@ -231,13 +232,18 @@ func isUnlisted(ref string) bool {
 
 func (g *listingGame) inScope(user, ref string) bool { return !isUnlisted(ref) || g.owners[ref][user] }
 
-// fetchWidely lets Coppice add the refs that the user may have named, and no others.
-func (g *listingGame) fetchWidely(user string) {
+// outOfScope returns what a fetch is to hide. It lets Coppice add the refs that the user may have named, and no others.
+func (g *listingGame) outOfScope(user string) func(ref string) bool {
 	shown := tipsIn(g.ask(g.coppice, user, "ls-remote", "--refs", "origin"))
-	g.mustEqual(user, g.drawWideFetch(), func(ref string) bool {
+	return func(ref string) bool {
 		added := shown[ref] != "" && g.named[user][shortName(ref)]
 		return !g.inScope(user, ref) && !g.fetched[user][ref] && !added
-	})
+	}
+}
+
+func (g *listingGame) fetchWidely(user string) {
+	hidden := g.outOfScope(user)
+	g.mustEqual(user, g.drawWideFetch(), hidden)
 	g.tally.add("wide fetches")
 }
 

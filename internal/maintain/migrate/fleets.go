@@ -118,12 +118,10 @@ func DeclareIfPast(ctx context.Context, registry *catalog.Catalog, db *refdb.DB,
 		_, changed := c.WithSharedUsers(people(c))
 		return changed
 	}
-	q := owners.Query{Repo: repo, Caller: owner, Within: refstore.Intervals{refstore.Below("refs/")}, Limit: min(fleetTips, most)}
-	if few, err := owners.List(ctx, db, q); err != nil || few.Own < q.Limit || !slices.ContainsFunc(registry.Credentials(), isUndeclared) {
-		return err
+	if !slices.ContainsFunc(registry.Credentials(), isUndeclared) {
+		return nil
 	}
-	q.Limit = most + 1
-	if all, err := owners.List(ctx, db, q); err != nil || all.Own <= most {
+	if isPast, err := owners.Exceeds(ctx, db, repo, owner, most); err != nil || !isPast {
 		return err
 	}
 	return registry.DeclareShared(ctx, people)

@@ -69,7 +69,7 @@ func checkOwner(ctx context.Context, db *refdb.DB, state *cluster.State, at plac
 		}
 		return slices.DeleteFunc(refs, func(ref string) bool { return noticed[ref] }), err
 	}
-	want, err := owner.listRows(ctx, db)
+	want, err := owner.listRows(ctx, db, MaxRows+1)
 	if err != nil {
 		return err
 	}
@@ -100,8 +100,8 @@ func checkOwner(ctx context.Context, db *refdb.DB, state *cluster.State, at plac
 // readSettled returns each home's rows, and the refs that some place has a notice for. It returns no rows if the owner has a wide
 // notice, or if they have moved to another layout.
 func readSettled(ctx context.Context, db *refdb.DB, state *cluster.State, at places, group uint32) (homes [][]row, noticed map[string]bool, _ error) {
-	spares, spareErrs := readPlaces(ctx, db, state, &group, at.spare)
-	views, errs := readPlaces(ctx, db, state, &group, at.homes[:]...)
+	spares, spareErrs := readPlaces(ctx, db, state, group, at.spare)
+	views, errs := readPlaces(ctx, db, state, group, at.homes[:]...)
 	if err := cmp.Or(append(spareErrs, errs...)...); errors.Is(err, errNoRows) || errors.Is(err, errTooLong) {
 		return nil, nil, nil
 	} else if err != nil {

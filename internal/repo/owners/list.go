@@ -11,83 +11,118 @@ import (
 )
 
 // usualRefs is how many refs are asked for at first. Small queries share their calls, and few people own more.
-const usualRefs = 256
+var usualRefs = 256
 
-// Query asks every shard for the refs of a caller's person.
-type Query struct {
-	Repo   cluster.RepoID
-	Caller refdb.Owner
-	// Within has the only names that count.
-	Within refstore.Intervals
-	// Limit is the most refs to return. Those of the caller's own credential come first, so no other can crowd them out.
-	// The person's other credentials share the rest fairly, and each loses its oldest.
-	Limit int
-	// OwnLimit, if it is higher, takes the place of Limit when the caller's own credential reaches that by itself.
-	OwnLimit int
-	// Most, if set, leaves out each other credential that has more refs than that in one shard.
-	Most int
-	// Partial does without the shards that are slow or down. If there are any, the answer comes with refstore.ErrPartial.
-	Partial bool
-}
+var allNames = refstore.Intervals{refstore.Below("refs/")}
 
-// Owned answers a Query.
-type Owned struct {
-	// Tips are current. The caller's own credential owns the first Own of them. Each part is latest first.
-	Tips []refdb.Tip
-	Own  int
-	// Full says that the answer has reached its limit, so there may be more.
-	Full bool
-}
-
-// List finds a caller's refs in the shards' tables.
-func List(ctx context.Context, db *refdb.DB, q Query) (Owned, error) {
-	usual := q
-	usual.Limit = min(q.Limit, usualRefs)
-	owned, err := list(ctx, db, usual)
-	if owned.Full && usual.Limit < q.Limit {
-		owned, err = list(ctx, db, q)
+// askTables asks every shard for a caller's refs, up to the counts that users are told of. If partial is set and a shard is down,
+// the answer comes with refstore.ErrPartial.
+func (req Request) askTables(ctx context.Context, db *refdb.DB, partial bool) (known, error) {
+	q := queryFor(req.Repo, labelOf(req.Caller), req.Within)
+	q.Partial, q.Deepest = partial, MaxOwn
+	if req.Shared { // To filter first would be to pass over all of a fleet's refs, if few of them count.
+		q.Within, q.Limit, q.Reserved = &allNames, sharedRefs, sharedRefs
+		found, err := db.Labelled(ctx, q)
+		return req.sortOut(slices.DeleteFunc(slices.Clone(found), func(ref refstore.Labelled) bool { return !req.Within.Contains(ref.Key.Name) }), err)
 	}
-	if owned.Own >= q.Limit && q.Limit < q.OwnLimit {
-		q.Limit = q.OwnLimit
-		owned, err = list(ctx, db, q)
+	if req.ForPush {
+		q.Most = MaxOthers
 	}
-	return owned, err
-}
-
-func list(ctx context.Context, db *refdb.DB, q Query) (owned Owned, _ error) {
-	caller := labelOf(q.Caller)
-	found, short := db.Labelled(ctx, refstore.LabelQuery{
-		Repo: q.Repo, Name: caller.Name, Group: caller.Group, Within: &q.Within, Limit: q.Limit, Reserved: q.Limit,
-		Most: q.Most, Partial: q.Partial,
-	})
-	if short != nil && !errors.Is(short, refstore.ErrPartial) {
-		return Owned{}, short
+	k, err := req.list(ctx, db, q)
+	if !errors.Is(err, ErrTooMany) || req.MayChange == nil {
+		return k, err
 	}
-	var own, others []refstore.Labelled
-	placed := map[string]bool{}
-	for _, ref := range slices.SortedFunc(slices.Values(found), refstore.LatestFirst) {
-		placed[ref.Key.Name] = true
-		switch isOwn, isShown := relate(caller.Group, ref.Label.Group); {
-		case isOwn:
-			own = append(own, ref)
-		case isShown:
-			others = append(others, ref)
+	// The caller's siblings may have made them. Those that it may not change count as another credential's.
+	changeable, asAStranger := q, q
+	changeable.Matching, asAStranger.Group = *req.MayChange, q.Group^(2*verifiedBit)
+	if len(changeable.Matching) > 0 {
+		if k, err = req.list(ctx, db, changeable); err != nil {
+			return k, err
 		}
 	}
-	owned.Full = len(placed) >= q.Limit
-	for i, ref := range slices.Concat(own, others) {
-		if !placed[ref.Key.Name] {
-			continue
+	rest, err := req.list(ctx, db, asAStranger)
+	return known{own: k.own, others: slices.Concat(rest.own, rest.others), isCrowded: true}, err
+}
+
+func queryFor(repo cluster.RepoID, owner refstore.Label, within refstore.Intervals) refstore.LabelQuery {
+	return refstore.LabelQuery{Repo: repo, Name: owner.Name, Group: owner.Group, Within: &within}
+}
+
+// list finds all the refs of a query's own group, and MaxOthers of the rest. It reads on for as long as an answer is cut short of that.
+func (req Request) list(ctx context.Context, db *refdb.DB, q refstore.LabelQuery) (known, error) {
+	for q.Limit = usualRefs; ; {
+		q.Reserved = q.Limit
+		found, err := db.Labelled(ctx, q)
+		if err != nil && !errors.Is(err, refstore.ErrPartial) {
+			return known{}, err
 		}
-		delete(placed, ref.Key.Name)
-		tip, err := refdb.DecodeTip(ref.Entry)
+		own, all, isCut := q.Tally(found)
+		switch enough := own + MaxOthers; {
+		case own > MaxOwn:
+			return known{}, ErrTooMany
+		case all > enough:
+			q.Limit = enough
+			k, err := req.sortOut(q.Choose(slices.Clone(found)), err)
+			k.isCrowded = true
+			return k, err
+		case !isCut:
+			return req.sortOut(found, err)
+		case own == q.Limit && own > usualRefs:
+			q.Limit = MaxOwn + 1
+		case q.Limit <= enough:
+			q.Limit = enough + usualRefs // The caller may be making more.
+		default:
+			q.Limit *= 2
+		}
+	}
+}
+
+// sortOut takes an answer of the tables.
+func (req Request) sortOut(found []refstore.Labelled, short error) (k known, _ error) {
+	caller := labelOf(req.Caller)
+	for _, ref := range found {
+		r, err := rowFrom(ref)
 		if err != nil {
-			return Owned{}, err
+			return known{}, err
 		}
-		owned.Tips = append(owned.Tips, tip)
-		if i < len(own) {
-			owned.Own++
+		k.add(caller.Group, ref.Label.Group, r)
+	}
+	return k, short
+}
+
+func rowFrom(ref refstore.Labelled) (row, error) {
+	tip, err := refdb.DecodeTip(ref.Entry)
+	return row{tip.Ref, tip.ID, tip.Peeled, ref.Label.Time}, err
+}
+
+// Exceeds reports whether an owner has over so many refs.
+func Exceeds(ctx context.Context, db *refdb.DB, repo cluster.RepoID, owner refdb.Owner, most int) (bool, error) {
+	label := labelOf(owner)
+	rows, err := holding{place{repo: repo, name: label.Name}, label.Group}.listRows(ctx, db, most+1)
+	return len(rows) > most, err
+}
+
+// listRows asks the owner tables for an owner's rows, up to so many.
+func (h holding) listRows(ctx context.Context, db *refdb.DB, most int) (rows []row, _ error) {
+	q := queryFor(h.repo, refstore.Label{Name: h.name, Group: h.group}, allNames)
+	for _, q.Limit = range []int{min(usualRefs, most), most} {
+		q.Reserved, rows = q.Limit, rows[:0]
+		found, err := db.Labelled(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		for _, ref := range found {
+			r, err := rowFrom(ref)
+			if err != nil {
+				return nil, err
+			}
+			if h.isFor(ref.Label) {
+				rows = append(rows, r)
+			}
+		}
+		if len(rows) < q.Limit { // They all have a place before any other owner's.
+			break
 		}
 	}
-	return owned, short
+	return rows, nil
 }

@@ -37,6 +37,12 @@ type Namer struct {
 	User, Credential string
 }
 
+// Notes returns whose some other texts of the same caller are. They have a set of their own, and so take no name's place.
+func (who Namer) Notes(kind string) Namer {
+	who.Credential += " " + kind
+	return who
+}
+
 // Name is one member of a caller's set.
 type Name struct {
 	Namer

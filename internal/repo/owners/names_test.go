@@ -33,7 +33,7 @@ func refsIn(found Recalled) (refs []string) {
 func (w *world) wantNamed(want ...string) {
 	w.t.Helper()
 	req := request(ann)
-	req.Names = NameQuery{annsLaptop, refstore.RecentMembers, refstore.RecentMembers}
+	req.Names = NameQuery{Namer: annsLaptop, Own: refstore.RecentMembers, Others: refstore.RecentMembers}
 	listing, err := Shown(w.t.Context(), w.db, req)
 	if got := refsIn(listing.Named); err != nil || !slices.Equal(got, want) {
 		w.t.Errorf("the names are %q, and not %q: %v", got, want, err)
@@ -100,7 +100,7 @@ func TestAcrossAPartitionANameIsFoundOrTheReadFails(t *testing.T) {
 		enter(cut)
 		_, unwritten := Names{w.db}.Remember(t.Context(), annsLaptop, []string{"x"}, 9)
 		enter(^cut)
-		if found, err := (Names{w.db}).Recall(t.Context(), NameQuery{annsLaptop, 9, 9}); unwritten == nil && err == nil && len(found.Names) == 0 {
+		if found, err := (Names{w.db}).Recall(t.Context(), NameQuery{Namer: annsLaptop, Own: 9, Others: 9}); unwritten == nil && err == nil && len(found.Names) == 0 {
 			t.Errorf("across the cut %04b, a name is missed", cut)
 		}
 	}
@@ -199,18 +199,19 @@ func TestCredentialsShareAReadOfNamesFairly(t *testing.T) {
 	w.name(Namer{testRepo, "ann", "stranger"}, "s5", "s4", "s3", "s2", "s1")
 	w.name(Namer{testRepo, "anne", "laptop"}, "x")
 	for others, want := range map[int][]string{7: {"e1", "e2", "o", "s1", "s2", "s3", "s4", "s5"}, 5: {"e1", "e2", "o", "s3", "s4", "s5"}} {
-		found, err := Names{w.db}.Recall(t.Context(), NameQuery{annsLaptop, 9, others})
-		if got := slices.Sorted(slices.Values(refsIn(found))); err != nil || !slices.Equal(got, want) || found.Crowded != (others == 5) {
-			t.Errorf("with room for %d of others it finds %q, and is crowded: %v, %v", others, got, found.Crowded, err)
+		found, err := Names{w.db}.Recall(t.Context(), NameQuery{Namer: annsLaptop, Own: 9, Others: 1, Shares: others})
+		if got := slices.Sorted(slices.Values(refsIn(found))); err != nil || !slices.Equal(got, want) || found.OthersCut != (others == 5) {
+			t.Errorf("with room for %d of others it finds %q, and is crowded: %v, %v", others, got, found.OthersCut, err)
 		}
 	}
 }
 
 func TestNoNumberOrSizeOfOtherCredentialsSetsHidesACallersOwn(t *testing.T) {
-	for strangers, each := range map[int]int{4: 1000, maxReadCredentials + 1: 1} {
+	set(t, &setsPerPage, 100)
+	for strangers, each := range map[int]int{4: 1000, 257: 1} {
 		w, own := newWorld(t, 2), numbered("own", 500)
 		w.name(annsLaptop, own...)
-		w.name(Namer{testRepo, "ann", "a previous one"}, "kept")
+		w.name(Namer{testRepo, "ann", "a-previous-one"}, "kept")
 		refs := numbered("", each)
 		for i := range refs {
 			refs[i] += strings.Repeat("x", 500)
@@ -218,10 +219,10 @@ func TestNoNumberOrSizeOfOtherCredentialsSetsHidesACallersOwn(t *testing.T) {
 		for i := range strangers {
 			w.name(Namer{testRepo, "ann", fmt.Sprint("b", i)}, refs...)
 		}
-		found, err := Names{w.db}.Recall(t.Context(), NameQuery{annsLaptop, 9999, 9999})
+		found, err := Names{w.db}.Recall(t.Context(), NameQuery{Namer: annsLaptop, Own: 9999, Others: 9999})
 		got := refsIn(found)
-		if isShort := slices.ContainsFunc(append(own, "kept"), func(ref string) bool { return !slices.Contains(got, ref) }); isShort || !found.Crowded {
-			t.Errorf("beside %d strangers it finds %d names, and is crowded: %v, %v", strangers, len(got), found.Crowded, err)
+		if isShort := slices.ContainsFunc(slices.Concat(own, refs, []string{"kept"}), func(ref string) bool { return !slices.Contains(got, ref) }); isShort || found.OthersCut {
+			t.Errorf("beside %d strangers it finds %d names, and is crowded: %v, %v", strangers, len(got), found.OthersCut, err)
 		}
 	}
 }
@@ -254,6 +255,7 @@ func TestACredentialsNamesAreWeighedAndDroppedWhereverTheyLie(t *testing.T) {
 	w.inEachOutage(func(down cluster.ShardID) { // Some then lie at spares.
 		for _, user := range []string{"ann", "invented"} {
 			w.name(Namer{testRepo, user, "greedy"}, numbered(fmt.Sprint("b", down), 300)...)
+			w.name(Namer{testRepo, user, "greedy"}.Notes("clones"), "cloned")
 		}
 	})
 	names := Names{w.db}
@@ -263,7 +265,7 @@ func TestACredentialsNamesAreWeighedAndDroppedWhereverTheyLie(t *testing.T) {
 	w.must(err)
 	after, err := names.Weigh(t.Context())
 	w.must(err)
-	if before["greedy"] < 100*before["laptop"] || dropped == 0 || len(after) != 1 || after["laptop"] != before["laptop"] {
+	if len(before) != 2 || before["greedy"] < 100*before["laptop"] || dropped == 0 || len(after) != 1 || after["laptop"] != before["laptop"] {
 		t.Errorf("the weights were %v, and after %d bytes were dropped they are %v", before, dropped, after)
 	}
 	w.wantNamed("kept")

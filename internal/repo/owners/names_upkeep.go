@@ -154,7 +154,7 @@ func (n Names) Weigh(ctx context.Context) (map[string]int64, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, s := range some {
-			weights[strings.Clone(s.Credential)] += s.bytes() // It must not keep the page.
+			weights[strings.Clone(refstore.HolderOf(s.Credential))] += s.bytes() // It must not keep the page.
 		}
 		return nil
 	})
@@ -167,7 +167,7 @@ func (n Names) ForgetCredential(ctx context.Context, credential string) (int64, 
 	err := n.scanCredentials(ctx, func(some []storedNames) error {
 		var removals []refstore.Merge
 		for _, s := range some {
-			if s.Credential == credential {
+			if refstore.HolderOf(s.Credential) == credential {
 				removals = append(removals, refstore.Merge{Set: s.set, How: refstore.Remove, Members: s.members()})
 				weight.Add(s.bytes())
 			}
@@ -187,21 +187,21 @@ func (who Namer) savedKey() string {
 
 // Save returns the next few of a repository's sets, after the key of one, and none at the end.
 func (n Names) Save(ctx context.Context, repo cluster.RepoID, after []byte) ([]Saved, error) {
-	const setsPerPage, pageBytes = 128, 2 << 20
+	const setsPerSave, pageBytes = 128, 2 << 20
 	user, _, _ := strings.Cut(string(after), ".")
 	var callers []Namer
 	for e, err := range n.DB.Store().List(ctx, refstore.Range{Kind: refstore.KindNames, Repo: repo, After: user, HeadBytes: 1}) {
 		who, _, malformed := parseNamesKey(e.Key)
 		if err != nil {
 			return nil, err
-		} else if len(callers) >= setsPerPage && who.User != callers[len(callers)-1].User {
+		} else if len(callers) >= setsPerSave && who.User != callers[len(callers)-1].User {
 			break
 		} else if malformed == nil && who.savedKey() > string(after) && !slices.Contains(callers, who) {
 			callers = append(callers, who)
 		}
 	}
 	slices.SortFunc(callers, func(a, b Namer) int { return strings.Compare(a.savedKey(), b.savedKey()) })
-	page, p := make([]Saved, min(len(callers), setsPerPage)), newPass(n.DB)
+	page, p := make([]Saved, min(len(callers), setsPerSave)), newPass(n.DB)
 	for i := range page {
 		p.tasks.Go(func() error {
 			found, err := n.Recall(ctx, NameQuery{Namer: callers[i], Own: math.MaxInt})

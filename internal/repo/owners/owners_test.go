@@ -113,8 +113,8 @@ func TestToWhomARefIsListed(t *testing.T) {
 		if test.old {
 			forgetList(t, c)
 		}
-		owned, err := owners.List(t.Context(), c.Store.RefDB, owners.Query{
-			Repo: c.Repo.ID, Caller: owner(test.caller), Within: refstore.Intervals{refstore.Below(topic)}, Limit: 10,
+		owned, err := owners.Shown(t.Context(), c.Store.RefDB, owners.Request{
+			Repo: c.Repo.ID, Caller: owner(test.caller), Within: refstore.Intervals{refstore.Below(topic)},
 		})
 		tips := owned.Tips
 		listed := slices.Equal(tips, []refdb.Tip{{Ref: topic, ID: c.Record(topic).Tip}})

@@ -190,7 +190,7 @@ func pushAcross(t *testing.T, shards, cut int) {
 			t.Errorf("across the cut %04b, the push is not shown %s", cut, branch)
 		}
 	}
-	if err != nil && !errors.Is(err, ErrUnknown) {
+	if err != nil && !errors.Is(err, refstore.ErrUnavailable) {
 		t.Error(err)
 	}
 }
@@ -284,21 +284,14 @@ func TestAPushIsShownAnEarlierTokensRefsUnlessTheyAreTooManyToList(t *testing.T)
 	}
 }
 
-func TestTooManyCredentialsUnderANameStopNoneInAnOutage(t *testing.T) {
-	w, mine := newWorld(t, 3), numbered("mine", 10)
+func TestManyCredentialsUnderANameNeitherStopNorHideAnyInAnOutage(t *testing.T) {
+	w, mine, others := newWorld(t, 3), numbered("mine", 10), numbered("stranger", 300)
 	w.push(ann, mine...)
-	for _, stranger := range numbered("stranger", maxReadCredentials) {
+	for _, stranger := range others {
 		w.push(refdb.Owner{Credential: stranger, Person: "ann"}, stranger)
 	}
 	w.settle()
-	for _, shard := range w.shards() {
-		w.down.Store(shard, true)
-		listing, err := Shown(t.Context(), w.db, request(ann))
-		if err != nil || listing.Own+len(listing.Unread) != len(mine) || !listing.Crowded {
-			t.Errorf("with shard %d down, a push has %d own refs and %d unread (%v)", shard, listing.Own, len(listing.Unread), err)
-		}
-		w.down.Clear()
-	}
+	w.inEachOutage(func(cluster.ShardID) { w.want(ann, append(mine, others...)...) })
 }
 
 // stuck is a node's copy of the catalog that hears no more.

@@ -263,7 +263,7 @@ func (p *pass) recount(ctx context.Context, wide notice, watermark cluster.Epoch
 	if err := cmp.Or(err, stored.Err); err != nil {
 		return wide, err
 	}
-	rows, err := wide.listRows(ctx, p.db)
+	rows, err := wide.listRows(ctx, p.db, max(MaxRows, MaxOthers)+1)
 	if err != nil {
 		return wide, err
 	}
@@ -301,30 +301,4 @@ func (p *pass) raise(ctx context.Context, watermark cluster.Epoch) (err error) {
 		}
 	}
 	return err
-}
-
-// listRows asks the owner tables for an owner's rows, or for enough to show that it is huge.
-func (h holding) listRows(ctx context.Context, db *refdb.DB) (rows []row, _ error) {
-	for _, most := range []int{usualRefs, max(MaxRows, MaxOthers) + 1} {
-		found, err := db.Labelled(ctx, refstore.LabelQuery{
-			Repo: h.repo, Name: h.name, Group: h.group, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: most, Reserved: most,
-		})
-		if err != nil {
-			return nil, err
-		}
-		rows = rows[:0]
-		for _, ref := range found {
-			tip, err := refdb.DecodeTip(ref.Entry)
-			if err != nil {
-				return nil, err
-			}
-			if h.isFor(ref.Label) {
-				rows = append(rows, row{tip.Ref, tip.ID, tip.Peeled, ref.Label.Time})
-			}
-		}
-		if len(rows) < most {
-			break
-		}
-	}
-	return rows, nil
 }

@@ -28,12 +28,12 @@ var (
 var maxDoubtful = limit.Of(16, 2)
 
 // sharedRefs is how many of the latest a shared credential is shown.
-const sharedRefs = 256
+var sharedRefs = 256
 
 var (
 	// ErrTooMany means that a caller owns more refs than a listing may have.
 	ErrTooMany = fmt.Errorf("your token and user name own over %d refs, which are too many to list", MaxOwn)
-	// ErrUnknown means that a listing failed rather than leave out some of its caller's refs.
+	// ErrUnknown means that a push's listing failed rather than leave out some of its caller's refs, though others can be pushed.
 	ErrUnknown = fmt.Errorf("%w: the shards that answer cannot say which refs are the caller's", refstore.ErrUnavailable)
 )
 
@@ -45,6 +45,8 @@ type Request struct {
 	Within refstore.Intervals
 	// Shared says that the caller's credential is declared as a fleet's.
 	Shared bool
+	// MayChange is set for a minted token that may change only the refs which match, if any. Past MaxOwn, only those are its own.
+	MayChange *[]cluster.Pattern
 	// ForPush does without the shards that are down.
 	ForPush bool
 	// Names, if it has a User, asks for the caller's names too. They come in the same calls as the rows.
@@ -58,7 +60,7 @@ type Listing struct {
 	Own  int
 	// Unread are the refs that may be the caller's, and whose shards are down. Only a push has any.
 	Unread []string
-	// Crowded says that some refs of the user name's other credentials may be left out.
+	// Crowded says that the user name's other credentials have over MaxOthers refs, and that some may be left out.
 	Crowded bool
 	// Named answers the request's Names.
 	Named Recalled
@@ -88,112 +90,101 @@ func Shown(ctx context.Context, db *refdb.DB, req Request) (Listing, error) {
 	} else {
 		listing.Named, err = named.Wait(ctx)
 	}
-	if req.Shared && req.ForPush { // A fleet is promised no more than the latest.
-		return listing, nil
-	}
 	return listing, err
+}
+
+// known is what the rows or the tables say of a caller's refs.
+type known struct {
+	own, others []row
+	// doubtful are the refs whose records must be read.
+	doubtful []string
+	// isCut says that some refs which the caller is promised may be missing, and isCrowded that some are which it is not.
+	isCut, isCrowded bool
+}
+
+func (k *known) add(caller, group uint32, rows ...row) {
+	if isOwn, isShown := relate(caller, group); isOwn {
+		k.own = append(k.own, rows...)
+	} else if isShown {
+		k.others = append(k.others, rows...)
+	}
 }
 
 func (req Request) own(ctx context.Context, db *refdb.DB, first reader) (Listing, error) {
-	known, rowsErr := req.readRows(ctx, db, nil, first)
-	if rowsErr == nil && known.suffices(req) {
-		reads.WithLabelValues("rows").Inc()
-		return req.resolve(ctx, db, known)
+	notices := maxReadNotices
+	if req.Shared {
+		notices = sharedRefs
 	}
-	if isLate(rowsErr) {
-		return Listing{}, rowsErr
+	rows, unread := req.readRows(ctx, db, notices, first)
+	areWhole := unread == nil && !rows.isCut
+	costMore := len(rows.doubtful) > maxDoubtful && len(rows.doubtful)+len(rows.own)+len(rows.others) < usualRefs
+	if areWhole && !costMore {
+		reads.WithLabelValues("rows").Inc()
+		return req.resolve(ctx, db, rows)
+	} else if isLate(unread) {
+		return Listing{}, unread
 	}
 	reads.WithLabelValues("tables").Inc()
-	listing, err := req.askTables(ctx, db, req.ForPush && db.State().Rows.Newest().Count > 0)
-	isPartial := errors.Is(err, refstore.ErrPartial)
-	if !isPartial && (err != nil || !listing.Crowded) {
-		return listing, err
+	// A push does without a shard only if the rows can stand in for it. A fleet that is too large for rows is promised no more.
+	isLargeFleet := req.Shared && rows.isCut
+	tables, err := req.askTables(ctx, db, req.ForPush && (areWhole || isLargeFleet))
+	switch isPartial := errors.Is(err, refstore.ErrPartial); {
+	case err != nil && !isPartial:
+		// The URL for one branch gets round that, unless the caller's notices cannot be given either.
+		canSwap := !errors.Is(unread, refstore.ErrUnavailable) && len(db.State().Shards) > 1
+		if req.ForPush && isDown(ctx, err) && canSwap {
+			err = fmt.Errorf("%w: %w", ErrUnknown, err)
+		}
+		return Listing{}, err
+	case isPartial && isLargeFleet: // It may only have been busy.
+		if rows, err = req.readRows(ctx, db, maxReadNotices, db.Store().Read); err != nil {
+			return Listing{}, err
+		}
+	case !isPartial && !tables.isCrowded:
+		rows = known{}
 	}
-	if errors.Is(rowsErr, errTooLong) { // No other credential may stop the caller's.
-		known, rowsErr = req.readRows(ctx, db, new(labelOf(req.Caller).Group), db.Store().Read)
-		known.lacksOthers = true
-	}
-	switch {
-	case rowsErr == nil && !known.lacksOwn:
-		more, err := req.resolve(ctx, db, known)
-		more.Crowded = more.Crowded || listing.Crowded
-		return req.join(more, listing), err
-	case !isPartial || req.Shared: // A fleet is promised no more than the latest.
-		return listing, nil
-	}
-	if listing, err = req.askTables(ctx, db, false); errors.Is(err, refstore.ErrUnavailable) {
-		err = fmt.Errorf("%w: %w", ErrUnknown, err)
-	}
-	return listing, err
+	return req.resolve(ctx, db, known{
+		own: append(rows.own, tables.own...), others: append(rows.others, tables.others...),
+		doubtful: rows.doubtful, isCrowded: rows.isCrowded || tables.isCrowded,
+	})
 }
 
-// known is what the rows say of a caller's refs.
-type known struct {
-	own, others []row
-	doubtful    []string
-	// Some credentials have wide notices, and so may have refs that are not named here. They are the caller's own, others
-	// that are huge, or the rest.
-	lacksOwn, lacksHuge, lacksOthers bool
-}
-
-// suffices reports whether the owner tables have nothing to add, and would cost no less. A push does without huge strangers.
-func (k known) suffices(req Request) bool {
-	lacksOthers := k.lacksOthers || k.lacksHuge && !req.sparesHuge()
-	costsMore := len(k.doubtful) > maxDoubtful && len(k.doubtful)+len(k.own)+len(k.others) < usualRefs
-	return !k.lacksOwn && !lacksOthers && !costsMore
-}
-
-func (req Request) sparesHuge() bool { return req.ForPush && !req.Shared }
-
-func (k *known) lack(isOwn bool, s size) {
-	switch {
-	case isOwn:
-		k.lacksOwn = true
-	case s == huge:
-		k.lacksHuge = true
-	default:
-		k.lacksOthers = true
-	}
-}
-
-func (req Request) readRows(ctx context.Context, db *refdb.DB, only *uint32, first reader) (k known, _ error) {
+// readRows reads no more than so many notices at a place.
+func (req Request) readRows(ctx context.Context, db *refdb.DB, notices int, first reader) (k known, _ error) {
 	caller := labelOf(req.Caller)
-	views, err := readTwo(ctx, db, req.Repo, caller.Name, only, first)
-	if err != nil {
-		return k, err
+	views, err := readTwo(ctx, db, req.Repo, caller.Name, notices, first)
+	if errors.Is(err, errTooLong) {
+		return known{isCut: true}, nil
+	} else if err != nil {
+		return known{}, err
 	}
 	groups := maps.Clone(views[0])
 	maps.Copy(groups, views[1])
 	for group := range groups {
 		a, b := views[0][group], views[1][group]
-		isOwn, isShown := relate(caller.Group, group)
-		if !isShown {
-			continue
+		switch isOwn, isShown := relate(caller.Group, group); {
+		case !isShown:
+		case !isOwn && max(a.size, b.size) == huge && req.ForPush && !req.Shared:
+			k.isCrowded = true
+		case a.wide || b.wide:
+			k.isCut = true
+		default:
+			sure, doubtful, err := agree(a, b)
+			if err != nil {
+				return known{}, err
+			}
+			k.add(caller.Group, group, slices.DeleteFunc(sure, func(r row) bool { return !req.Within.Contains(r.ref) })...)
+			k.doubtful = append(k.doubtful, slices.DeleteFunc(doubtful, func(ref string) bool { return !req.Within.Contains(ref) })...)
 		}
-		if a.wide || b.wide {
-			k.lack(isOwn, max(a.size, b.size))
-			continue
-		}
-		sure, doubtful, err := agree(a, b)
-		if err != nil {
-			return k, err
-		}
-		sure = slices.DeleteFunc(sure, func(r row) bool { return !req.Within.Contains(r.ref) })
-		if isOwn {
-			k.own = append(k.own, sure...)
-		} else {
-			k.others = append(k.others, sure...)
-		}
-		k.doubtful = append(k.doubtful, slices.DeleteFunc(doubtful, func(ref string) bool { return !req.Within.Contains(ref) })...)
 	}
 	slices.Sort(k.doubtful)
 	k.doubtful = slices.Compact(k.doubtful)
 	return k, nil
 }
 
-// resolve reads the records of the refs that are in doubt.
+// resolve reads the records of the refs that are in doubt, and lists each ref once.
 func (req Request) resolve(ctx context.Context, db *refdb.DB, k known) (Listing, error) {
-	listing, caller := Listing{Crowded: (k.lacksHuge || k.lacksOthers) && !req.Shared}, labelOf(req.Caller)
+	listing, caller := Listing{Crowded: k.isCrowded}, labelOf(req.Caller)
 	for _, result := range readRefs(ctx, db, req.Repo, k.doubtful, refstore.Query{Partial: req.ForPush}) {
 		if req.ForPush && isDown(ctx, result.Err) {
 			listing.Unread = append(listing.Unread, result.Key.Name)
@@ -204,59 +195,23 @@ func (req Request) resolve(ctx context.Context, db *refdb.DB, k known) (Listing,
 			return Listing{}, err
 		}
 		for _, label := range labelsOf(r) {
-			switch isOwn, isShown := relate(caller.Group, label.Group); {
-			case label.Name != caller.Name:
-			case isOwn:
-				k.own = append(k.own, rowOf(r))
-			case isShown:
-				k.others = append(k.others, rowOf(r))
+			if label.Name == caller.Name {
+				k.add(caller.Group, label.Group, rowOf(r))
 			}
 		}
 	}
-	return req.join(Listing{Tips: tipsOf(k.own), Own: len(k.own), Unread: listing.Unread, Crowded: listing.Crowded}, Listing{Tips: tipsOf(k.others)}), nil
-}
-
-// tipsOf puts the latest first.
-func tipsOf(rows []row) []refdb.Tip {
-	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(cmp.Compare(b.time, a.time), byRef(a, b)) })
-	tips := make([]refdb.Tip, len(rows))
-	for i, r := range rows {
-		tips[i] = refdb.Tip{Ref: r.ref, ID: r.tip, Peeled: r.peeled}
-	}
-	return tips
-}
-
-// join adds the tips of more to a listing, as others'. It leaves each ref in once.
-func (req Request) join(listing, more Listing) Listing {
-	all, own := slices.Concat(listing.Tips, more.Tips), listing.Own
-	placed := make(map[string]bool, len(all))
-	listing.Tips, listing.Own = all[:0], 0
-	for i, tip := range all {
-		if placed[tip.Ref] || req.Shared && len(listing.Tips) == sharedRefs {
-			continue
-		}
-		placed[tip.Ref], listing.Tips = true, append(listing.Tips, tip)
-		if i < own {
-			listing.Own++
+	placed := make(map[string]bool, len(k.own)+len(k.others))
+	for _, rows := range [][]row{k.own, k.others} {
+		listing.Own = len(listing.Tips)
+		slices.SortFunc(rows, func(a, b row) int { return cmp.Or(cmp.Compare(b.time, a.time), byRef(a, b)) })
+		for _, r := range rows {
+			if isFull := req.Shared && len(listing.Tips) == sharedRefs; !isFull && !placed[r.ref] {
+				placed[r.ref], listing.Tips = true, append(listing.Tips, refdb.Tip{Ref: r.ref, ID: r.tip, Peeled: r.peeled})
+			}
 		}
 	}
 	listing.Unread = slices.DeleteFunc(listing.Unread, func(ref string) bool { return placed[ref] })
-	return listing
-}
-
-func (req Request) askTables(ctx context.Context, db *refdb.DB, partial bool) (Listing, error) {
-	q := Query{Repo: req.Repo, Caller: req.Caller, Within: req.Within, Limit: MaxOthers + 1, OwnLimit: MaxOwn + 1, Partial: partial}
-	if req.Shared {
-		q.Limit, q.OwnLimit = sharedRefs, 0
-	}
-	if req.sparesHuge() {
-		q.Most = MaxOthers
-	}
-	owned, err := List(ctx, db, q)
-	if owned.Own > MaxOwn {
-		return Listing{}, ErrTooMany
-	}
-	return Listing{Tips: owned.Tips, Own: owned.Own, Crowded: owned.Full && !req.Shared}, err
+	return listing, nil
 }
 
 // readRefs reads whole records, by queries like one.

@@ -13,7 +13,7 @@ import (
 )
 
 // These bound one read of a place (I7).
-const maxReadCredentials, maxReadNotices = 256, 8192
+var maxReadCredentials, maxReadNotices = 8192, 8192
 
 var (
 	errNoRows  = errors.New("the rows are being built")
@@ -32,13 +32,12 @@ type copied struct {
 // view is what one place has, by the groups of the owners' labels.
 type view map[uint32]copied
 
-// readPlaces reads some places at once, each at one moment. If group is not nil, it reads only that credential's keys.
-// The places are those of a State, and it fails if a shard has heard of a later one, in which they may be kept no longer.
-func readPlaces(ctx context.Context, db *refdb.DB, state *cluster.State, group *uint32, at ...place) ([]view, []error) {
-	return viewsOf(db, state, at, db.Store().Read(ctx, queriesFor(group, at)...))
+// readPlaces reads one credential's keys at some places, each at one moment.
+func readPlaces(ctx context.Context, db *refdb.DB, state *cluster.State, group uint32, at ...place) ([]view, []error) {
+	return viewsOf(db, state, at, db.Store().Read(ctx, queriesFor(&group, maxReadNotices, at)...))
 }
 
-func queriesFor(group *uint32, at []place) []refstore.Query {
+func queriesFor(group *uint32, notices int, at []place) []refstore.Query {
 	queries := make([]refstore.Query, 0, 2*len(at))
 	for _, p := range at {
 		prefix := p.prefix()
@@ -47,11 +46,12 @@ func queriesFor(group *uint32, at []place) []refstore.Query {
 		}
 		queries = append(queries,
 			refstore.Query{Key: refstore.Key{Kind: refstore.KindRows, Repo: p.repo, Name: prefix}, Below: maxReadCredentials, Partial: true, WithWatermark: true},
-			refstore.Query{Key: refstore.Key{Kind: refstore.KindNotice, Repo: p.repo, Name: prefix}, Below: maxReadNotices, Partial: true})
+			refstore.Query{Key: refstore.Key{Kind: refstore.KindNotice, Repo: p.repo, Name: prefix}, Below: notices, Partial: true})
 	}
 	return queries
 }
 
+// viewsOf takes the places of a State, and fails if a shard has heard of a later one, in which they may be kept no longer.
 func viewsOf(db *refdb.DB, state *cluster.State, at []place, results []refstore.Result) ([]view, []error) {
 	views, errs := make([]view, len(at)), make([]error, len(at))
 	for i, p := range at {
@@ -103,20 +103,20 @@ type reader func(context.Context, ...refstore.Query) []refstore.Result
 
 // readTwo returns the views of a user name's two homes. If one is down, it has that of the spare instead. The spare has no rows, so
 // the two then agree on none. If it has any rows to read, it makes its first read with first.
-func readTwo(ctx context.Context, db *refdb.DB, repo cluster.RepoID, name uint64, group *uint32, first reader) ([]view, error) {
+func readTwo(ctx context.Context, db *refdb.DB, repo cluster.RepoID, name uint64, notices int, first reader) ([]view, error) {
 	state := db.State()
 	layout := state.Rows.Readable(repo)
 	if layout == nil {
 		return nil, errNoRows
 	}
 	at := placesOf(layout, repo, name)
-	views, errs := viewsOf(db, state, at.homes[:], first(ctx, queriesFor(group, at.homes[:])...))
+	views, errs := viewsOf(db, state, at.homes[:], first(ctx, queriesFor(nil, notices, at.homes[:])...))
 	up := slices.Index(errs, nil)
 	if up < 0 || !isDown(ctx, errs[1-up]) {
 		return views, errors.Join(errs...)
 	}
 	for i, p := range []place{at.spare, at.homes[up]} { // in the order in which notices move
-		one, errs := readPlaces(ctx, db, state, group, p)
+		one, errs := viewsOf(db, state, []place{p}, db.Store().Read(ctx, queriesFor(nil, notices, []place{p})...))
 		if errs[0] != nil {
 			return nil, errs[0]
 		}

@@ -46,6 +46,8 @@ type world struct {
 	// areOnlyLate says how the shards that are down fail, and refusesMerges is a family that takes none.
 	areOnlyLate   atomic.Bool
 	refusesMerges atomic.Pointer[refstore.Key]
+	// countsGroups has the tables answer as a member of release 0.5 does.
+	countsGroups bool
 	// beforeSwap, if set, may hold a transaction up.
 	beforeSwap atomic.Pointer[func(refstore.Txn)]
 }
@@ -166,9 +168,19 @@ func (w *world) Merge(ctx context.Context, merges ...refstore.Merge) []refstore.
 
 func (w *world) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
 	found, err := w.Memory.Labelled(ctx, q)
+	if w.countsGroups {
+		groups := map[uint32]bool{}
+		for _, l := range found {
+			groups[l.Label.Group] = true
+		}
+		delete(groups, q.Group)
+		if sorted := slices.Sorted(maps.Keys(groups)); len(sorted) > q.Limit {
+			found = slices.DeleteFunc(found, func(l refstore.Labelled) bool { return l.Label.Group >= sorted[q.Limit] && l.Label.Group != q.Group })
+		}
+	}
 	for shard := range w.down.Range {
 		if !q.Partial {
-			return nil, refstore.ErrUnavailable
+			return nil, w.outage()
 		}
 		found, err = slices.DeleteFunc(found, func(l refstore.Labelled) bool { return w.shardOf(l.Key) == shard }), refstore.ErrPartial
 	}

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -155,7 +156,8 @@ func (g *Gateway) Renew(ctx context.Context, c *Call) (changed bool, _ error) {
 // policy turns out to have changed.
 func byCurrentPolicy[T any](ctx context.Context, g *Gateway, c *Call, read func() (T, error)) (T, error) {
 	answer, err := read()
-	if changed, refusal := g.Renew(ctx, c); changed {
+	_, isToldOnce := errors.AsType[*advertise.ForgottenError](err)
+	if changed, refusal := g.Renew(ctx, c); changed && !isToldOnce {
 		return read()
 	} else if refusal != nil {
 		return answer, refusal

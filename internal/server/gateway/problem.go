@@ -125,6 +125,9 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, owners.ErrTooMany):
 		return Problemf(http.StatusConflict, "%v; give each client its own user name, or use a token that was made with --shared, "+
 			"or add /~ to the URL", owners.ErrTooMany)
+	case errors.Is(err, owners.ErrTooManyNamers):
+		return Problemf(http.StatusConflict, "%v; use another, or add /~ to the URL, or ask an administrator to run "+
+			"`coppice names forget` for the revoked ones", owners.ErrTooManyNamers)
 	case errors.Is(err, owners.ErrUnknown):
 		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so your refs cannot all be listed, "+
 			"and nothing was changed; try again shortly, or push to the URL for one branch, /branch/NAME/~/REPO.git")

@@ -28,6 +28,9 @@ type Caller struct {
 	Address string
 	// Quota, if not nil, pays for the caller's names.
 	Quota *quota.Account
+
+	// isSearching says that the client will not see the listing.
+	isSearching bool
 }
 
 // Selects reports whether the caller's URL asks for any ref.
@@ -48,6 +51,11 @@ func (c Caller) Hides(ref string) bool { return c.Branch != "" && !c.Lists(ref) 
 func (c Caller) key() owners.Namer {
 	credential := auth.ShortID(c.Who.Root())
 	return owners.Namer{Repo: c.Repo.ID, User: cmp.Or(c.Who.Person(), "\n"+credential), Credential: credential}
+}
+
+// holds reports whether a name or a note is of the caller's credential.
+func (c Caller) holds(n owners.Name) bool {
+	return refstore.HolderOf(n.Credential) == auth.ShortID(c.Who.Root())
 }
 
 // A whole fleet's names lie on one shard. So a node drops those of a shared credential that pass a rate. A name then soon leaves
@@ -81,12 +89,18 @@ const crowdedName = "Other tokens have made or named so many refs under your use
 
 // ownRefs returns the refs that the caller owns, among some names, and the latest that it has named.
 func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Intervals, names owners.NameQuery, forPush bool) (owners.Listing, error) {
-	own, err := v.readOwn(ctx, v.refDB, owners.Request{
-		Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Shared: c.Who.IsShared(), ForPush: forPush, Names: names,
-	})
-	if (own.Crowded || own.Named.Crowded && !forPush) && !c.Who.IsShared() {
+	req := owners.Request{Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Shared: c.Who.IsShared(), ForPush: forPush, Names: names}
+	if isConfined := len(c.Who.Refs) > 0 || !c.Who.Allows(c.Repo.ID, auth.Write); isConfined && c.Who.Minted != "" {
+		req.MayChange = &c.Who.Refs
+	}
+	own, err := v.readOwn(ctx, v.refDB, req)
+	if err != nil {
+		return own, err
+	}
+	if (own.Crowded || own.Named.OthersCut && !forPush) && !c.Who.IsShared() {
 		v.tell(c, crowdedName)
 	}
+	own.Named, err = v.withFormerNames(ctx, c, names, own.Named)
 	return own, err
 }
 

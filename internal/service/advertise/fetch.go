@@ -44,17 +44,17 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	if q.lastGlob != "" && s.hidesAny(q.lastGlob) && !c.Lists(q.lastGlob) && v.hasUsed(ctx, c, q.lastGlob) {
 		q.takeForUpstream(v.isCrowded(ctx, s, q.lastGlob))
 	}
-	// Nearly every fetch asks for the tags. Only one that asks for nothing else is listed any that are unlisted.
+	// Nearly every fetch asks for the tags. Only one that asks for nothing else is listed strangers' unlisted ones.
 	tagsInPassing := slices.Equal(q.wide, []string{tags}) && len(q.names)+len(q.complete) > 0
-	if tagsInPassing && s.hidesAll(tags) {
-		q.wide = nil
-	} else if !tagsInPassing && q.globsTags && s.hidesAny(tags) {
+	if !tagsInPassing && q.globsTags && s.hidesAny(tags) {
 		q.wide, q.complete = nil, q.wide
 	}
 	var refresh *refresh // Its trip overlaps the reads below.
-	if slices.Equal(q.wide, []string{tags}) {
+	switch {
+	case tagsInPassing && s.hidesAll(tags):
+	case slices.Equal(q.wide, []string{tags}):
 		refresh = v.refreshTags(s)
-	} else if len(q.wide) > 0 {
+	case len(q.wide) > 0:
 		refresh = v.refresh(s)
 	}
 	likely := q.likelyRef()
@@ -79,25 +79,29 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		tips = existing(append(tips, more...))
 	}
 
+	var unlisted *batch.Call[unlistedRefs]
+	if slices.ContainsFunc(q.wide, s.hidesAny) {
+		unlisted = batch.Go(func() (unlistedRefs, error) { return v.unlistedTips(ctx, c, s, &q) })
+	}
 	var runs []Run
 	var trunk *refdb.Tip
 	if refresh != nil {
-		var own []refdb.Tip
-		var unlisted *batch.Call[[]refdb.Tip]
-		if !tagsInPassing && slices.ContainsFunc(q.wide, s.hidesAny) {
-			unlisted = batch.Go(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, &q) })
-		}
 		listed, err := refresh.Wait(ctx)
-		if err == nil && unlisted != nil {
-			own, err = unlisted.Wait(ctx)
-		}
 		if err != nil {
 			return FetchListing{}, err
 		}
 		runs, trunk = listed.runs(q.wide...), &listed.trunk
-		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip refdb.Tip) bool {
-			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
-		})
+		tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool { return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref) })
+	}
+	if unlisted != nil {
+		own, err := unlisted.Wait(ctx)
+		if err == nil {
+			err = v.tellOfLoss(ctx, c, own.named)
+		}
+		if err != nil {
+			return FetchListing{}, err
+		}
+		tips = existing(append(tips, own.tips...))
 	}
 	if err := v.noteFetched(ctx, c, refsOf(named)); err != nil {
 		return FetchListing{}, err
@@ -164,20 +168,26 @@ func namedTips(q *query, read func(refs []string) ([]refdb.Tip, error)) ([]refdb
 	return existing(found), nil
 }
 
+// unlistedRefs are a caller's, and the names by which some were found.
+type unlistedRefs struct {
+	tips  []refdb.Tip
+	named owners.Recalled
+}
+
 // unlistedTips reads the unlisted refs that the wide prefixes of a query list: the caller's own, and those that they have named.
-func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, q *query) ([]refdb.Tip, error) {
+func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, q *query) (unlistedRefs, error) {
 	within := s.unlisted
 	for _, prefix := range slices.Concat([]string{branches, tags}, q.complete) {
 		if !hasAnyPrefix(prefix, q.wide) || slices.Contains(q.complete, prefix) {
 			within = within.Without(refstore.Below(prefix))
 		}
 	}
-	own, err := v.ownRefs(ctx, c, within, c.latest(4*maxNames, maxInherited), false) // A set can pass its bound in an outage.
+	own, err := v.ownRefs(ctx, c, within, c.everyName(), false)
 	if err != nil {
-		return nil, incomplete(err)
+		return unlistedRefs{}, incomplete(err)
 	}
 	named, err := v.tipsOfNames(ctx, c, own, within)
-	return append(named, own.Tips...), err
+	return unlistedRefs{append(named, own.Tips...), own.Named}, err
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
@@ -232,6 +242,7 @@ func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 // Listed yields all that the caller's URL lists, in name order, for a search. Of too many own refs it has the latest.
 func (v *Lister) Listed(ctx context.Context, c Caller) iter.Seq2[refdb.Tip, error] {
 	return tipsOf(func(yield func(Run, error) bool) {
+		c.isSearching = true
 		listing, err := v.ForFetch(ctx, c, nil, FetchHooks{})
 		if errors.Is(err, owners.ErrTooMany) {
 			c.Who.Shared = true

@@ -71,6 +71,8 @@ type Lister struct {
 
 	repos   *otter.Cache[cluster.RepoID, *repoState]
 	callers *otter.Cache[owners.Namer, *callerState]
+	// unnamed has those who have no former names.
+	unnamed *otter.Cache[owners.Namer, struct{}]
 	paid    *otter.Cache[cache.Key, struct{}]
 	places  *otter.Cache[placeKey, place]
 }
@@ -81,6 +83,7 @@ func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bo
 		objectDB: store, refDB: store.RefDB, names: owners.Names{DB: store.RefDB}, cache: store.RefDB.Cache(), catalog: catalog,
 		isDown: isDown, minCeiling: minCeilingRefs, readOwn: owners.Shown,
 		callers: otter.Must(&otter.Options[owners.Namer, *callerState]{MaximumSize: maxCallers}),
+		unnamed: otter.Must(&otter.Options[owners.Namer, struct{}]{MaximumSize: maxCallers}),
 		paid:    otter.Must(&otter.Options[cache.Key, struct{}]{MaximumSize: 4 * maxCallers}),
 		places:  otter.Must(&otter.Options[placeKey, place]{MaximumSize: maxPlaces}),
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{

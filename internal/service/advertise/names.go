@@ -7,9 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/owners"
@@ -34,8 +32,6 @@ const (
 	recentNames = 16
 	// nameBytes is about what a name takes beside its texts.
 	nameBytes = 160
-	// Each caller is told of a loss of names once, if it fetches within lossSpan.
-	lossSpan = 90 * 24 * time.Hour
 )
 
 const remedyForNames = "fetch them by name again when you need them, or add /~/PREFIX to the URL. " +
@@ -43,7 +39,7 @@ const remedyForNames = "fetch them by name again when you need them, or add /~/P
 
 const tooManyAtOnce = "You asked for too many unlisted refs at once for a plain fetch to keep them all up to date; " + remedyForNames + "\n"
 
-// ForgottenError fails a fetch by name that had to forget other names, and had no other way to say so.
+// ForgottenError fails a command that had no other way to say that some names are gone.
 type ForgottenError struct{ notice string }
 
 func (e *ForgottenError) Error() string { return e.notice + " Run this command again." }
@@ -54,6 +50,46 @@ func (c Caller) latest(own, others int) owners.NameQuery {
 		own, others = recentNames, recentNames
 	}
 	return owners.NameQuery{Namer: c.key(), Own: own, Others: others}
+}
+
+// everyName asks for all that a fetch lists. A set can pass its bound in an outage.
+func (c Caller) everyName() owners.NameQuery {
+	q := c.latest(4*maxNames, keptNames)
+	if !c.Who.IsShared() {
+		q.Shares = maxInherited
+	}
+	return q
+}
+
+// recall returns the names that a query asks for, with the caller's former ones.
+func (v *Lister) recall(ctx context.Context, c Caller, q owners.NameQuery) (owners.Recalled, error) {
+	found, err := v.names.Recall(ctx, q)
+	if err != nil {
+		return found, err
+	}
+	return v.withFormerNames(ctx, c, q, found)
+}
+
+// withFormerNames adds those that the holder of an issuer's token has under its user name, where releases before 0.5 filed them.
+// They did not note its subject, so no migration could move them. No one adds to them, so a node remembers who has none.
+func (v *Lister) withFormerNames(ctx context.Context, c Caller, q owners.NameQuery, found owners.Recalled) (owners.Recalled, error) {
+	c.Who.Subject = ""
+	former := c.key()
+	if _, hasNone := v.unnamed.GetIfPresent(former); hasNone || former == q.Namer {
+		return found, nil
+	}
+	before := len(found.Names)
+	for _, credential := range []string{former.Credential, ""} {
+		more, err := v.names.Recall(ctx, owners.NameQuery{Namer: owners.Namer{Repo: former.Repo, User: former.User, Credential: credential}, Own: q.Own})
+		if err != nil {
+			return found, err
+		}
+		found.Names, found.OwnCut = append(found.Names, more.Names...), found.OwnCut || more.OwnCut
+	}
+	if len(found.Names) == before {
+		v.unnamed.Set(former, struct{}{})
+	}
+	return found, nil
 }
 
 func hasName(names []owners.Name, ref string) bool {
@@ -70,15 +106,9 @@ func namedRefs(names []owners.Name) (refs []string) {
 	return refs
 }
 
-// lossMark is the name that a caller has once it has been told of a loss.
-func lossMark(lost time.Time) string { return fmt.Sprint("lost ", lost.UnixMilli()) }
-
 // tipsOfNames reads the refs that the caller has named and does not own, among some names.
 func (v *Lister) tipsOfNames(ctx context.Context, c Caller, own owners.Listing, within refstore.Intervals) ([]refdb.Tip, error) {
 	found, owned := own.Named, slices.Sorted(slices.Values(refsOf(own.Tips)))
-	if lost := v.catalog.State().NamesLost; !lost.IsZero() && clock.Since(lost) < lossSpan && !c.Who.IsShared() && !hasName(found.Names, lossMark(lost)) {
-		v.stateOfCaller(c).hasLostNames.Store(true)
-	}
 	refs := slices.DeleteFunc(namedRefs(found.Names), func(ref string) bool { return !within.Contains(ref) || contains(owned, ref) })
 	slices.Sort(refs)
 	return v.neededTips(ctx, c.Repo.ID, slices.Compact(refs))
@@ -128,6 +158,7 @@ func (v *Lister) notingGlobs(ctx context.Context, c Caller, runs iter.Seq2[Run, 
 				v.tell(c, tooManyAtOnce)
 			}
 		}
+		slices.Sort(refs) // So the same command changes nothing the next time.
 		if err := v.noteFetched(ctx, c, refs); err != nil {
 			yield(Run{}, err)
 		}
@@ -253,8 +284,7 @@ func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func
 	}
 	lost, tellsOfLoss, pending := v.catalog.State().NamesLost, state.hasLostNames.Load(), state.notice.Load()
 	if tellsOfLoss {
-		notice += fmt.Sprintf("This server lost some disks on %s. If a branch that you had fetched by name is no longer listed, "+
-			"fetch it by name again.\n", lost.UTC().Format(time.DateOnly))
+		notice += lossNotice(lost) + "\n"
 	}
 	if pending != nil {
 		notice += *pending
@@ -266,8 +296,8 @@ func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func
 		state.notice.CompareAndSwap(pending, nil)
 		state.hasManyNames.Store(false)
 		_ = v.names.Forget(ctx, spare) // After a failure here or below, the caller is told again.
-		if tellsOfLoss && state.hasLostNames.Swap(false) {
-			_ = v.remember(ctx, c, []string{lossMark(lost)}, false)
+		if tellsOfLoss {
+			_ = v.markAsTold(ctx, c, lost)
 		}
 	}
 }

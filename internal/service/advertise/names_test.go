@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -182,7 +183,7 @@ func TestNodesAgreeOnANamedRefThatIsMadeAgain(t *testing.T) {
 // A renewed token and a stranger's are alike: each is another credential that gives the same name.
 func TestAnotherCredentialCanOnlyAddToANamesListing(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		alice, other := w.user("alice"), w.holder("alice", "renewed, or a stranger's", auth.Write, "")
+		alice, other := w.user("alice"), w.holder("alice", "renewed-or-a-strangers", auth.Write, "")
 		w.wantFetch(w.gateway(), alice, byName("others/2"), "others/2")
 		w.wantFetch(w.gateway(), other, byName("others/1"), "others/1")
 		for _, c := range []Caller{alice, other} {
@@ -245,7 +246,9 @@ func TestWithoutItsNamesOnlyAFetchThatNeedsThemFails(t *testing.T) {
 			t.Errorf("the URL for all refs lists %v, %v", got, err)
 		}
 		alice.Who.Shared = true
-		w.wantPush(v, alice, "main", "mine/0")
+		if _, err := v.ForPush(w.t.Context(), alice); !errors.Is(err, refstore.ErrUnavailable) {
+			t.Errorf("a fleet's push ends in %v", err)
+		}
 	})
 }
 
@@ -286,6 +289,76 @@ func TestEachCallerIsToldOnceThatNamesMayBeLost(t *testing.T) {
 			if told := []bool{isTold(ann), isTold(ann), isTold(bob)}; !slices.Equal(told, []bool{true, false, true}) {
 				t.Errorf("ann, ann and bob are told: %v", told)
 			}
+		}
+	})
+}
+
+func TestOneListingFailsForEachCallerThatMayHaveLostAName(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		fetch := func(c Caller) error { _, err := w.forFetch(w.gateway(), c, branches); return err }
+		push := func(c Caller) error { _, err := w.gateway().ForPush(w.t.Context(), c); return err }
+		wantFailures := func(list func(Caller) error, c Caller, want bool) {
+			t.Helper()
+			if _, isTold := errors.AsType[*ForgottenError](list(c)); isTold != want || list(c) != nil {
+				t.Errorf("%v is told: %v, and then lists with %v", c.Who, isTold, list(c))
+			}
+		}
+		laptop, desk, cloner := w.holder("ann", "laptop", auth.Write, ""), w.holder("ann", "desk", auth.Write, ""), w.user("bob")
+		w.name(w.gateway(), laptop, branches+"others/1")
+		w.name(w.gateway(), desk, branches+"others/2")
+		w.gateway().Served(cloner, w.commits[0], w.Record(trunk).Line.ID, true)
+		for range 2 {
+			time.Sleep(time.Hour)
+			w.state.NamesLost = time.Now()
+			time.Sleep(time.Hour)
+			if _, err := names(w.gateway().Listed(w.t.Context(), laptop)); err != nil {
+				t.Errorf("a search ends in %v", err)
+			}
+			wantFailures(fetch, laptop, true)
+			wantFailures(push, desk, true)
+			wantFailures(fetch, cloner, true)
+			wantFailures(fetch, w.holder("ann", "renewed", auth.Write, ""), false)
+			newcomer := w.user(fmt.Sprint(time.Now().Unix()))
+			w.name(w.gateway(), newcomer, branches+"others/3")
+			wantFailures(fetch, newcomer, false)
+		}
+	})
+}
+
+func TestNoEarlierTokensCrowdTheLatestNamesOutOfAPush(t *testing.T) {
+	inWorld(t, 200, func(w *world) {
+		v := w.gateway()
+		for token := range 8 {
+			c := w.holder("ann", fmt.Sprint(token), auth.Write, "")
+			w.fetchEach(v, c, numbered("others", 20*token, 20*token+min(20, 156-20*token)))
+			for range 12 {
+				time.Sleep(time.Millisecond)
+				w.grow(1)
+				v.Served(c, w.commits[len(w.commits)-1], w.Record(trunk).Line.ID, true)
+			}
+		}
+		w.wantPush(v, w.holder("ann", "renewed", auth.Write, ""), besideMain(numbered("others", 140, 156))...)
+	})
+}
+
+func TestTheHolderOfAnIssuersTokenKeepsTheNamesThatItHadUnderItsUserName(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		ann := w.holder("ann", "trust", auth.Write, "")
+		whole := ann.key()
+		whole.Credential = ""
+		former := []owners.Name{{Namer: ann.key(), Ref: branches + "others/1", Stamp: 1}, {Namer: whole, Ref: branches + "others/2", Stamp: 1}}
+		if err := w.gateway().names.Load(w.t.Context(), former); err != nil {
+			t.Fatal(err)
+		}
+		ann.Who.Subject = "subject"
+		w.name(w.gateway(), ann, branches+"others/3")
+		w.wantBoth(ann, besideMain(numbered("others", 1, 4)))
+
+		v := w.gateway()
+		ann.Who.User = "with no past"
+		w.wantFetch(v, ann, []string{branches}, "main", "others/3")
+		if got := w.costOf(func() { w.forFetch(v, ann, branches) }); got.recalls != 1 {
+			t.Errorf("its next fetch costs %+v", got)
 		}
 	})
 }

@@ -124,14 +124,12 @@ func (v *Lister) keepClone(ctx context.Context, c Caller, commit object.ID, on l
 	if c.Who.IsShared() {
 		return nil
 	}
-	clones := c.key()
-	clones.Credential += " clones"
-	return v.keepLatest(ctx, clones, []string{fmt.Sprintf("%s%s %x %s", cloneName, commit, on.ID[:], on.Ref)}, sharedClones)
+	return v.keepLatest(ctx, c.key().Notes("clones"), []string{fmt.Sprintf("%s%s %x %s", cloneName, commit, on.ID[:], on.Ref)}, sharedClones)
 }
 
-// addClones adds those that keepClone has left among some names.
-func (n *notes) addClones(c Caller, names []owners.Name) {
-	for _, name := range names {
+// addClones adds those that keepClone has left among some notes.
+func (n *notes) addClones(c Caller, kept []owners.Name) {
+	for _, name := range owners.ShareFairly(kept, firstNames) {
 		text, isClone := strings.CutPrefix(name.Ref, cloneName)
 		if parts := strings.Split(text, " "); isClone && len(parts) == 3 {
 			commit, err := object.ParseID(parts[0])

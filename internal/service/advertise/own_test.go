@@ -15,7 +15,6 @@ import (
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // createAs has a caller make some branches in a folder, each at a commit of its own.
@@ -132,7 +131,7 @@ func TestNoStrangerUnderTheSameNamePushesARefOutOfAListing(t *testing.T) {
 		w.createAs(w.holder("git", "expired", auth.Write, ""), "old", 3)
 		w.createMany(alice, "mine", 300)
 		w.createMany(w.holder("git", "stranger", auth.Write, ""), "flood", flood)
-		want := besideMain(numbered("mine", 0, 300), numbered("old", 0, 3), numbered("flood", flood-(owners.MaxOthers+1-303), flood))
+		want := besideMain(numbered("mine", 0, 300), numbered("old", 0, 3), numbered("flood", flood-(owners.MaxOthers-3), flood))
 		w.wantPush(v, alice, besideMain(numbered("mine", 0, 300), numbered("old", 0, 3))...) // It does not wait for the flood.
 		w.wantFetch(v, alice, []string{branches}, want...)
 		if notice := w.noticeFor(v, alice); !strings.Contains(notice, "its own user name") {
@@ -198,14 +197,48 @@ func TestATwinCountsAsShownOnlyIfItIs(t *testing.T) {
 }
 
 func TestNoSiblingBlocksAMintedToken(t *testing.T) {
-	knownbug.Expect(t, "token-crowds-a-name", "a sibling blocks")
 	withFewOwnRefs(t)
 	inWorld(t, 30, func(w *world) {
 		child := w.holder("ann", "parent", auth.Write, "")
+		w.createMany(child, "mine", 2)
 		w.createMany(child, "more", owners.MaxOwn+1)
-		child.Who.Minted = "another child of the same parent"
-		if _, err := w.forFetch(w.gateway(), child, branches); err != nil {
+		child.Who.Minted, child.Who.Refs = "another child of the same parent", []cluster.Pattern{branches + "mine/*"}
+		w.wantPush(w.gateway(), child, numbered("mine", 0, 2)...)
+		if got, err := w.forFetch(w.gateway(), child, branches); !slices.Contains(got, "mine/0") {
 			t.Errorf("a sibling blocks a minted token: %v", err)
 		}
+		child.Who.Access, child.Who.Refs = auth.Read, nil
+		if _, err := w.forFetch(w.gateway(), child, branches); err != nil {
+			t.Errorf("a sibling blocks a minted token that only reads: %v", err)
+		}
 	})
+}
+
+func TestAnEarlierTokensRefsDoNotGiveWayToThePresentOnes(t *testing.T) {
+	withFewOwnRefs(t)
+	inWorld(t, 30, func(w *world) {
+		renewed := w.holder("ann", "february", auth.Write, "")
+		w.createMany(w.holder("ann", "january", auth.Write, ""), "old", 100)
+		w.createMany(renewed, "new", owners.MaxOthers-20)
+		w.wantBoth(renewed, besideMain(numbered("old", 0, 100), numbered("new", 0, owners.MaxOthers-20)))
+	})
+}
+
+// A clone of one branch asks so with --tags and with --prune-tags.
+func TestAFetchByNameIsListedItsCallersUnlistedTags(t *testing.T) {
+	for _, unlisted := range []string{tags + "build-", tags} {
+		inWorld(t, 1, func(w *world) {
+			const own, named, strangers = tags + "build-1", tags + "build-2", tags + "build-3"
+			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: unlisted}) })
+			v, ann := w.gateway(), w.user("ann")
+			req := w.Request(own, object.ID{}, w.commits[0], nil)
+			req.Pusher, req.User, req.Owner = ann.Who.Name, ann.Who.User, owners.Caller(ann.Who)
+			if err := w.Pusher.Push(w.t.Context(), req)[0].Err; err != nil {
+				t.Fatal(err)
+			}
+			w.create(named, strangers)
+			w.name(v, ann, named)
+			w.wantFetch(v, ann, byName("main", tags), "main", own, named)
+		})
+	}
 }

@@ -51,10 +51,13 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 			p.trunk = trunk
 			got, err = v.show(reads, s, p)
 		}
+		if err == nil && len(s.unlisted) > 0 {
+			err = v.tellOfLoss(reads, c, p.own.Named)
+		}
 	} else {
 		if p.notes = v.readNotes(reads, c); len(p.served) == 0 {
 			found, _ := v.names.Recall(reads, c.latest(0, firstNames)) // The samples are left.
-			p.addClones(c, found.Names)
+			p.addClones(c, found.Notes)
 		}
 		if c.Branch != "" {
 			got.tips, err = v.branchForPush(reads, s, c)
@@ -92,10 +95,10 @@ const firstNames = refstore.RecentMembers
 func (v *Lister) readPusher(ctx context.Context, c Caller) (_ *pusher, err error) {
 	s, p := v.stateOf(c.Repo), &pusher{Caller: c}
 	p.allNames = sync.OnceValues(func() ([]owners.Name, error) {
-		if len(p.names) < firstNames {
+		if first := p.own.Named; !first.OwnCut && !first.OthersCut || c.Who.IsShared() {
 			return p.names, nil
 		}
-		found, err := v.names.Recall(ctx, c.latest(keptNames, keptNames))
+		found, err := v.recall(ctx, c, c.latest(keptNames, keptNames))
 		return found.Names, err
 	})
 	noting := batch.Go(func() (notes, error) { return v.readNotes(ctx, c), nil })
@@ -109,8 +112,10 @@ func (v *Lister) readPusher(ctx context.Context, c Caller) (_ *pusher, err error
 	p.owned = slices.Sorted(slices.Values(append(refsOf(p.own.Tips), p.own.Unread...)))
 	p.notes, _ = noting.Wait(ctx) // They end with the context.
 	p.names = p.own.Named.Names
-	p.addClones(c, p.names)
-	if len(p.owned) > 0 && len(p.latestOf(false)) < recentNames {
+	p.addClones(c, p.own.Named.Notes)
+	lacksOwn := p.own.Named.OwnCut && len(p.latestOf(false)) < recentNames
+	lacksInherited := p.own.Named.OthersCut && len(p.latestOf(true)) < recentNames
+	if lacksOwn || lacksInherited {
 		p.names, err = p.allNames()
 	}
 	return p, err

@@ -37,7 +37,7 @@ func (v *Lister) hasUsed(ctx context.Context, c Caller, prefix string) bool {
 	if err == nil && slices.ContainsFunc(owners.Of(r), func(o refdb.Owner) bool { return o.Person == c.Who.Person() }) {
 		return true
 	}
-	found, _ := v.names.Recall(ctx, c.latest(maxNames, maxNames))
+	found, _ := v.recall(ctx, c, c.everyName())
 	return hasName(found.Names, prefix)
 }
 

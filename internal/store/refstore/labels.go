@@ -31,11 +31,15 @@ type LabelQuery struct {
 	Name uint64
 	// Within has the only names that count.
 	Within *Intervals
+	// Matching, if set, has patterns of which a name must match one too.
+	Matching []cluster.Pattern
 	// Limit is the most refs to return. The latest Reserved of one Group are sure of a place.
 	Limit, Reserved int
 	Group           uint32
 	// Most, if set, leaves out any other group that has more refs of the name than that in one shard.
 	Most int
+	// Deepest, if set, is how many of any other group's latest refs a shard looks at, whether or not they count.
+	Deepest int
 	// Partial is as for a Range: the refs of the shards that answer come with ErrPartial.
 	Partial bool
 	// HeadBytes, if set, cuts each value to that length.
@@ -51,6 +55,23 @@ type Labelled struct {
 // LatestFirst orders refs by their labels' times, and breaks every tie.
 func LatestFirst(a, b Labelled) int {
 	return cmp.Or(cmp.Compare(b.Label.Time, a.Label.Time), cmp.Compare(a.Key.Name, b.Key.Name), cmp.Compare(a.Label.Group, b.Label.Group))
+}
+
+// Counts reports whether the query is for a ref's name.
+func (q LabelQuery) Counts(ref string) bool {
+	return q.Within.Contains(ref) && (len(q.Matching) == 0 || slices.ContainsFunc(q.Matching, func(p cluster.Pattern) bool { return p.Match(ref) }))
+}
+
+// Tally returns how many refs an answer has, of the query's Group and in all, and whether the limit may have cut it.
+// A member of release 0.5 stops at Limit groups too, though they may have fewer refs.
+func (q LabelQuery) Tally(found []Labelled) (own, all int, isCut bool) {
+	refs, groups := make(map[string]bool, len(found)), map[uint32]bool{}
+	for _, ref := range found {
+		if refs[ref.Key.Name], groups[ref.Label.Group] = true, true; ref.Label.Group == q.Group {
+			own++
+		}
+	}
+	return own, len(refs), max(len(refs), len(groups)) >= q.Limit
 }
 
 // Choose keeps, in place, the refs that answer the query. A ref that is in several groups takes one place.

@@ -237,9 +237,12 @@ func (m *Memory) Labelled(_ context.Context, q LabelQuery) (found []Labelled, _ 
 			}
 		}
 	}
+	slices.SortFunc(found, LatestFirst)
+	seen := map[uint32]int{}
 	return q.Choose(slices.DeleteFunc(found, func(ref Labelled) bool {
-		isTooLarge := q.Most > 0 && sizes[ref.Label.Group] > q.Most
-		return !q.Within.Contains(ref.Key.Name) || isTooLarge && ref.Label.Group != q.Group
+		seen[ref.Label.Group]++
+		isTooLarge, isTooDeep := q.Most > 0 && sizes[ref.Label.Group] > q.Most, q.Deepest > 0 && seen[ref.Label.Group] > q.Deepest
+		return !q.Counts(ref.Key.Name) || (isTooLarge || isTooDeep) && ref.Label.Group != q.Group
 	})), nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Set is a collection of stamped texts that only its store changes, by merges. Those need no read first, are safe to repeat, and
@@ -20,6 +21,12 @@ type Set struct {
 	Name   string
 }
 
+// HolderOf returns who answers for the room that a set takes. That is its Name up to any blank.
+func HolderOf(name string) string {
+	holder, _, _ := strings.Cut(name, " ")
+	return holder
+}
+
 // The shape of a set.
 const (
 	Tiers         = 3
@@ -27,6 +34,9 @@ const (
 	RecentMembers = 64
 	// MaxSetBytes bounds the texts of one (I7).
 	MaxSetBytes = 1280 << 10
+	// An Add stamps a member anew only if it is among the first Restamped, or its stamp is restampAge old. So a client that
+	// repeats a long Add writes only the first tier.
+	Restamped, restampAge = 16, int64(time.Hour / time.Microsecond)
 	// keyOverheadBytes is about what a store spends on a key beside its name and value.
 	keyOverheadBytes = 100
 )
@@ -55,7 +65,7 @@ type How byte
 
 // The ways to merge.
 const (
-	// Add makes them the latest, in the order given, whatever their writer's clock says.
+	// Add makes them the latest, in the order given, whatever their writer's clock says. But see Restamped.
 	Add How = iota
 	// Load keeps their stamps. It drops the oldest members rather than fail.
 	Load
@@ -199,11 +209,11 @@ func (o *OpenSet) Apply(m Merge) Merged {
 		o.rewrite(m)
 		return Merged{Held: o.sizeFrom(0).count}
 	}
-	if o.beginsWith(m.Members) {
+	news, floor := o.withoutFresh(m.Members), int64(0)
+	if len(news) <= Restamped && o.beginsWith(news) {
 		return Merged{Held: o.sizeFrom(0).count}
 	}
 	first := o.tiers[0]
-	news, floor := slices.Clone(m.Members), int64(0)
 	if len(first) > 0 {
 		floor = first[0].Stamp
 	}
@@ -222,6 +232,22 @@ func (o *OpenSet) Apply(m Merge) Merged {
 	}
 	o.spill(Union(news, first))
 	return Merged{Held: o.sizeFrom(0).count}
+}
+
+// withoutFresh returns those of an Add's members that are to be stamped.
+func (o *OpenSet) withoutFresh(members []Member) []Member {
+	if len(members) <= Restamped {
+		return slices.Clone(members)
+	}
+	o.read(Tiers)
+	stamps := map[string]int64{}
+	for _, m := range Union(o.tiers...) {
+		stamps[m.Text] = m.Stamp
+	}
+	return slices.Concat(members[:Restamped], slices.DeleteFunc(slices.Clone(members[Restamped:]), func(m Member) bool {
+		stamp, isKnown := stamps[m.Text]
+		return isKnown && m.Stamp-stamp < restampAge
+	}))
 }
 
 // beginsWith reports whether some texts are the latest, in order.

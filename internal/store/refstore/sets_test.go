@@ -38,6 +38,9 @@ func TestASetIsAListWithTheLatestFirstWhateverItsTiers(t *testing.T) {
 			merge.How, merge.Members = Remove, slices.DeleteFunc(readSet(m, set, Tiers), func(Member) bool { return random.IntN(2) == 0 })
 		}
 		texts := textsOf(merge.Members)
+		if merge.How == Add && len(texts) > Restamped { // The rest keep their places, if they have any.
+			texts = append(texts[:Restamped], slices.DeleteFunc(texts[Restamped:], func(text string) bool { return slices.Contains(want, text) })...)
+		}
 		next := slices.DeleteFunc(slices.Clone(want), func(text string) bool { return slices.Contains(texts, text) })
 		if merge.How == Add {
 			next = append(texts, next...)
@@ -82,6 +85,27 @@ func TestToRepeatALargeMergeWritesNothing(t *testing.T) {
 	before := m.changes
 	if got := m.Merge(t.Context(), merge)[0]; got != (Merged{Held: 1000}) || m.changes != before {
 		t.Errorf("it ends in %+v, with %d writes", got, m.changes-before)
+	}
+}
+
+func TestToRepeatLargeMergesInTurnWritesOnlyTheRecentTiersUntilTheirStampsAreOld(t *testing.T) {
+	m, set := NewMemory(), Set{Key{Name: "ann\x00"}, "t"}
+	poll := func(turns int, now int64) Version {
+		for turn := range turns {
+			merge := Merge{Set: set, Most: 4096}
+			for i := range 1000 {
+				merge.Members = append(merge.Members, Member{fmt.Sprint(turn%3, "/", i), now})
+			}
+			m.Merge(t.Context(), merge)
+		}
+		return m.get(set.Tier(Tiers - 1)).Version
+	}
+	if first := poll(6, 1); poll(30, restampAge/2) != first {
+		t.Error("the last tier is written again")
+	}
+	poll(3, 2*restampAge)
+	if all := readSet(m, set, Tiers); len(all) != 3000 || all[2999].Stamp < 2*restampAge {
+		t.Errorf("of %d members, the oldest is %v", len(all), all[len(all)-1])
 	}
 }
 

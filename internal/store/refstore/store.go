@@ -129,6 +129,8 @@ type Query struct {
 	Partial bool
 	// Below, if set, asks instead for so many of the keys whose names begin with Key's. That must have a NUL, so they share a slot.
 	Below int
+	// After, with Below, leaves out the names up to this one. A node of release 0.5 ignores it.
+	After string
 	// WithWatermark asks for the slot's watermark too, as it was at the moment of the read.
 	WithWatermark bool
 	// Attach, if set, is a request to the Attacher of the node that answers. It is passed on only if the key exists.

@@ -103,7 +103,9 @@ func (q Query) Answer(e Entry) Entry {
 const MaxBelowBytes = 1 << 20
 
 // Range returns the keys that a query with Below asks for.
-func (q Query) Range() Range { return Range{Kind: q.Key.Kind, Repo: q.Key.Repo, Prefix: q.Key.Name} }
+func (q Query) Range() Range {
+	return Range{Kind: q.Key.Kind, Repo: q.Key.Repo, Prefix: q.Key.Name, After: q.After}
+}
 
 // Collect answers a query with Below, from the entries of its range in name order.
 func (q Query) Collect(entries iter.Seq2[Entry, error]) (below []Entry, more bool, _ error) {

@@ -250,6 +250,7 @@ func readsBelow(f Fixture) {
 		}
 		f.Same(got.Below, want[:min(limit, len(want))], 0)
 	}
+	f.Same(f.Store.Read(f.Context(), refstore.Query{Key: f.Key("x\x00"), Below: 40, After: want[9].Key.Name})[0].Below, want[10:], 0)
 }
 
 func watermarksFence(f Fixture) {

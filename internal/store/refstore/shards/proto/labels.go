@@ -36,6 +36,8 @@ func (q *LabelQuery) Fields(c *message.Codec) {
 	message.Int(c, 7, &q.HeadBytes)
 	message.Int(c, 8, &q.Depth)
 	message.Int(c, 9, &q.Most)
+	message.Int(c, 10, &q.Deepest)
+	message.List(c, 11, &q.Matching, func(p *cluster.Pattern, c *message.Codec) { message.Text(c, 1, p) })
 }
 
 func labelledFields(refs *[]refstore.Labelled, c *message.Codec) {

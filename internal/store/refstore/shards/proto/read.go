@@ -47,6 +47,7 @@ func (r *ReadRequest) Fields(c *message.Codec) {
 		message.Bool(c, 6, &q.Partial)
 		message.Int(c, 7, &q.Below)
 		message.Bool(c, 8, &q.WithWatermark)
+		message.Text(c, 9, &q.After)
 	})
 }
 

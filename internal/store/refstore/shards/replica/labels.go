@@ -17,7 +17,7 @@ import (
 // findLabelled returns the keys and labels of the refs that a query chooses, in the slots that the shard owns. A name may have
 // millions in thousands of groups, so it looks no deeper into each than it takes to fill the answer (I7).
 func findLabelled(rows tables.Rows, q proto.LabelQuery, owned *cluster.SlotSet) []refstore.Labelled {
-	counts := func(key refstore.Key) bool { return q.Within.Contains(key.Name) && owned.Has(key.Slot()) }
+	counts := func(key refstore.Key) bool { return q.Counts(key.Name) && owned.Has(key.Slot()) }
 	own := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name, Group: q.Group})[:proto.RowGroupEnd]
 	tooLarge := map[string]bool{}
 	isOther := func(group []byte) bool {
@@ -56,25 +56,28 @@ func exceeds(rows iter.Seq[[]byte], most int) bool {
 func latestOfEachGroup(
 	rows tables.Rows, q proto.LabelQuery, depth int, own []byte, isOther func(group []byte) bool, counts func(refstore.Key) bool,
 ) (found []refstore.Labelled, more bool) {
-	take := func(group []byte, most int) (taken int) {
+	take := func(group []byte, most, deepest int) {
 		for row := range rows(group, group) {
 			if ref := proto.DecodeRow(row); counts(ref.Key) {
-				found, taken = append(found, ref), taken+1
+				found, most = append(found, ref), most-1
 			}
-			if taken == most {
-				more = true
+			if deepest--; most == 0 || deepest == 0 {
+				more = more || most == 0
 				break
 			}
 		}
-		return taken
 	}
-	take(own, min(depth+q.Reserved, q.Depth))
-	groups := 0
+	take(own, min(depth+q.Reserved, q.Depth), 0)
+	firsts := map[string]bool{} // Several groups may have one ref for their latest.
 	for group := range distinct(rows, own[:proto.RowNameEnd], proto.RowGroupEnd) {
-		if isOther(group) && take(group, depth) > 0 {
-			groups++
+		first := len(found)
+		if isOther(group) {
+			take(group, depth, q.Deepest)
 		}
-		if groups == q.Limit {
+		if first < len(found) {
+			firsts[found[first].Key.Name] = true
+		}
+		if len(firsts) == q.Limit {
 			break
 		}
 	}

@@ -95,3 +95,43 @@ func TestAQueryChoosesAsAScanWouldAndCostsNoMoreWithMoreRefs(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryChoosesAsAScanWouldThoughGroupsShareTheirRefs(t *testing.T) {
+	var all cluster.SlotSet
+	for slot := range cluster.Slot(cluster.Slots) {
+		all.Add(slot)
+	}
+	var rows rowset.Set
+	var refs []refstore.Labelled
+	for group := range uint32(120) {
+		key := refstore.Key{Repo: 1, Name: fmt.Sprint("refs/", group/4)}
+		row := proto.EncodeRow(key, refstore.Label{Name: 1, Group: 1 + group})
+		rows.Add(row)
+		refs = append(refs, proto.DecodeRow(row))
+	}
+	q := proto.LabelQuery{Depth: 32, LabelQuery: refstore.LabelQuery{Repo: 1, Name: 1, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: 32}}
+	if got := findLabelled(rows.From, q, &all); !reflect.DeepEqual(got, q.Choose(refs)) {
+		t.Errorf("it chose %d of %d", len(got), len(refs))
+	}
+}
+
+func TestAQueryLooksOnlySoDeepIntoAnotherGroupForRefsThatCount(t *testing.T) {
+	var all cluster.SlotSet
+	for slot := range cluster.Slot(cluster.Slots) {
+		all.Add(slot)
+	}
+	var rows rowset.Set
+	for i := range uint64(5000) {
+		rows.Add(proto.EncodeRow(refstore.Key{Repo: 1, Name: fmt.Sprint("refs/", i)}, refstore.Label{Name: 1, Group: 2, Time: i}))
+	}
+	q := proto.LabelQuery{Depth: 32, LabelQuery: refstore.LabelQuery{
+		Repo: 1, Name: 1, Within: &refstore.Intervals{refstore.Below("refs/")}, Matching: []cluster.Pattern{"refs/0", "refs/4900"}, Limit: 32, Deepest: 100,
+	}}
+	var got []refstore.Labelled
+	if allocations := testing.AllocsPerRun(1, func() { got = findLabelled(rows.From, q, &all) }); len(got) != 1 || allocations > 1000 {
+		t.Errorf("it made %v allocations, and chose %v", allocations, got)
+	}
+	if q.Group = 2; len(findLabelled(rows.From, q, &all)) != 2 {
+		t.Error("the query's own group is not read to its end")
+	}
+}

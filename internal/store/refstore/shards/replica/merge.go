@@ -89,38 +89,6 @@ func (r *replica) merge(calls []*mergeCall) error {
 	}
 }
 
-// ration keeps readers from stopping the writes of refs. Once a shard is two thirds of the way to full, the sets of each name, which
-// is a credential, may grow by only so much under one run of a leader. One that is at its limit takes only removals.
-type ration struct {
-	most  int64
-	grown map[string]int64
-}
-
-// rationsPerShard is how many of those would fill a shard.
-const rationsPerShard = 64
-
-func (r *replica) currentRation() ration {
-	switch {
-	case r.atLimit.Load():
-		return ration{grown: map[string]int64{}}
-	case !r.rationed.Load():
-		r.grown = nil
-	case r.grown == nil:
-		r.grown = map[string]int64{}
-	}
-	return ration{max(r.fullBytes.Load()/rationsPerShard, 1), r.grown}
-}
-
-func (r ration) allows(m refstore.Merge) bool {
-	return r.grown == nil || m.How == refstore.Remove || r.grown[m.Name] < r.most
-}
-
-func (r ration) charge(name string, bytes int) {
-	if r.grown != nil {
-		r.grown[name] += int64(bytes)
-	}
-}
-
 // mergeRest is how long after the last log entry a merge may wait for the next.
 func (r *replica) mergeRest() time.Duration { return conn.Rest(len(r.pool.Catalog.State().Nodes)) }
 
@@ -145,7 +113,7 @@ func (v snapshot) planMerges(calls []*mergeCall, room ration) (_ *proposal, err 
 				a.Verdict, a.Watermark = proto.Fenced, slot.Watermark
 			case !room.allows(m):
 				a.Verdict = proto.Full
-			case p.bytes >= commitBytes || len(sets) == setsPerProposal:
+			case room.mustWait(m), p.bytes >= commitBytes || len(sets) == setsPerProposal:
 				a.Verdict = proto.Busy
 			default:
 				if sets[m.Set] == nil {
@@ -162,7 +130,7 @@ func (v snapshot) planMerges(calls []*mergeCall, room ration) (_ *proposal, err 
 	}
 	for _, set := range opened {
 		steps := set.Writes()
-		room.charge(set.Name, set.Growth(steps))
+		room.charge(set.Name, set.Growth(steps), refstore.Txn{Steps: steps}.Size())
 		for i := range steps {
 			steps[i].Expect = ^refstore.Absent // Any that is to be deleted exists.
 		}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -58,8 +59,9 @@ type replica struct {
 	// full is set once the database has more than fullBytes in use, and atLimit once it has more than limitBytes.
 	full, atLimit         atomic.Bool
 	fullBytes, limitBytes atomic.Int64
-	// While the shard is rationed, grown has what each credential has since added to its sets. Only the merge in flight uses that.
+	// These are a ration's. Only the merge in flight uses the maps.
 	rationed atomic.Bool
+	paidAt   map[string]time.Time
 	grown    map[string]int64
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
 	signature atomic.Pointer[pb.RequestOp]

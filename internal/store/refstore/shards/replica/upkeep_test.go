@@ -146,6 +146,9 @@ func TestAShardThatIsFillingRationsEachCredentialsNames(t *testing.T) {
 	if first, second := add("a", "greedy"), add("b", "greedy"); first != nil || !errors.Is(second, refstore.ErrUnavailable) {
 		t.Errorf("within its ration: %v; past that: %v", first, second)
 	}
+	if err := add("c", "greedy clones"); !errors.Is(err, refstore.ErrUnavailable) {
+		t.Errorf("its notes: %v", err)
+	}
 	if err := add("a", "modest"); err != nil {
 		t.Errorf("another credential: %v", err)
 	}

@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+// ration keeps readers from stopping the writes of refs. It goes by the holders of sets, which are credentials, and lasts for one
+// run of a leader.
+//
+// A shard keeps each value that was written for proto.History. So however empty it is, a holder may write only so fast.
+// Once it is two thirds of the way to full, a holder's sets may grow by only so much. One that is at its limit takes only removals.
+type ration struct {
+	most  int64
+	grown map[string]int64
+	// paidAt is when each holder's writes so far will be paid for.
+	paidAt map[string]time.Time
+	now    time.Time
+}
+
+const (
+	// rationsPerShard is how many holders' growth would fill a shard.
+	rationsPerShard = 64
+	// A holder may write rationBytes at once, and so many more in each proto.History. Each write is allowed usualWriteBytes
+	// beside that, so that a fleet's small ones never wait.
+	rationBytes, usualWriteBytes = 32 << 20, 1 << 10
+)
+
+func (r *replica) currentRation() ration {
+	now := time.Now()
+	if r.paidAt == nil {
+		r.paidAt = map[string]time.Time{}
+	}
+	maps.DeleteFunc(r.paidAt, func(_ string, at time.Time) bool { return at.Before(now) })
+	switch {
+	case r.atLimit.Load():
+		return ration{grown: map[string]int64{}, paidAt: r.paidAt, now: now}
+	case !r.rationed.Load():
+		r.grown = nil
+	case r.grown == nil:
+		r.grown = map[string]int64{}
+	}
+	return ration{max(r.fullBytes.Load()/rationsPerShard, 1), r.grown, r.paidAt, now}
+}
+
+func (r ration) allows(m refstore.Merge) bool {
+	return r.grown == nil || m.How == refstore.Remove || r.grown[refstore.HolderOf(m.Name)] < r.most
+}
+
+// mustWait is false of what workers and restores load, since they write each set once.
+func (r ration) mustWait(m refstore.Merge) bool {
+	return m.How == refstore.Add && r.paidAt[refstore.HolderOf(m.Name)].Sub(r.now) >= proto.History
+}
+
+func (r ration) charge(name string, grown, written int) {
+	holder := refstore.HolderOf(name)
+	if r.grown != nil {
+		r.grown[holder] += int64(grown)
+	}
+	if written > 0 {
+		owed := max(r.paidAt[holder].Sub(r.now), 0) + proto.History/rationBytes*time.Duration(written-usualWriteBytes)
+		r.paidAt[holder] = r.now.Add(min(owed, proto.History+proto.History/8)) // After a restore it is not to wait for long.
+	}
+}
