@@ -53,10 +53,7 @@ func unlessWhole(cmd *cobra.Command, done copied, dest, advice string) error {
 	}
 	var lacking strings.Builder
 	for _, name := range done.LeftOut[:min(len(done.LeftOut), maxFailuresTold)] {
-		if !strings.HasPrefix(name, "refs/") {
-			name = "the file " + name + " in Git LFS"
-		}
-		fmt.Fprintf(&lacking, "  %s\n", name)
+		fmt.Fprintf(&lacking, "  %s\n", backup.DescribeLeftOut(name))
 	}
 	if more := len(done.LeftOut) - maxFailuresTold; more > 0 {
 		fmt.Fprintf(&lacking, "  and %d more, which `coppice backups list --json` names\n", more)
@@ -178,7 +175,9 @@ func backupsVerifyCommand() *cobra.Command {
 		return verified, err
 	}, func(w io.Writer, list backups) {
 		for _, b := range list.Backups {
-			if len(b.Problems) == 0 {
+			if len(b.Problems) == 0 && len(b.LeftOut) > 0 {
+				fmt.Fprintf(w, "ok: %s, but it is partial, and lacks %s\n", b.ID, counted(len(b.LeftOut), "item"))
+			} else if len(b.Problems) == 0 {
 				fmt.Fprintf(w, "ok: %s\n", b.ID)
 			}
 			for _, problem := range b.Problems {

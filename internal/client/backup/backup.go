@@ -65,14 +65,16 @@ type run struct {
 // Backup adds a backup to the store. It copies only what the latest backup, and any that was interrupted, lack.
 // The caller must tell the user of Summary.LeftOut.
 func (j *Job) Backup(ctx context.Context) (_ Summary, err error) {
+	mayTidy := true
 	for range maxRuns {
 		b := &run{
 			Job: j, writer: newWriter(ctx, j.Store), used: map[string]int64{}, shared: holdings{}, closed: map[line.ID]transfer.Line{},
-			unpaged: map[string]savedFile{},
+			unpaged: map[string]savedFile{}, earlier: earlier{mayTidy: mayTidy},
 		}
 		if err = b.do(ctx); !errors.Is(err, errBeginAgain) {
 			return b.manifest.Summary, err
 		}
+		mayTidy = mayTidy && !errors.Is(err, errTidied)
 		j.Refs.Store(0)
 		j.Bytes.Store(0)
 	}

@@ -31,6 +31,8 @@ type earlier struct {
 	pages map[string]file
 	log   map[string]logPiece
 	lfs   map[string]savedFile
+	// mayTidy lets the run pass over what the store has, and hasTidied says that it has.
+	mayTidy, hasTidied bool
 }
 
 // cursor goes through the refs of one backup, in step with the new one.
@@ -162,7 +164,7 @@ func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice) {
 	for large > 0 && saved[large-1].Size < smallBytes {
 		large--
 	}
-	if len(saved)-large >= maxSmallSlices {
+	if len(saved)-large >= maxSmallSlices && b.earlier.tidies() {
 		saved = saved[:large]
 	}
 	offered, had := &holding{ref: l.Ref, slices: saved}, to[l.ID]
@@ -177,6 +179,12 @@ func (b *run) reusable(spans []span, tidy bool) bool {
 	return !slices.ContainsFunc(spans, func(s span) bool {
 		f, stored := b.writer.file(s.File)
 		sparse := f.Size >= smallBytes && f.Used < f.Size/sparseRatio
-		return !stored || tidy && sparse
+		return !stored || tidy && sparse && b.earlier.tidies()
 	})
+}
+
+// tidies reports whether something untidy is to be passed over, and notes that.
+func (e *earlier) tidies() bool {
+	e.hasTidied = e.mayTidy
+	return e.mayTidy
 }

@@ -63,7 +63,7 @@ type Summary struct {
 	Bytes       int64 `json:"bytes"`
 	Credentials int   `json:"credentials"`
 	LFSFiles    int64 `json:"lfs_files,omitempty"`
-	// LeftOut has the refs, and the ids of the files in Git LFS, that the cluster had lost, in order.
+	// LeftOut has the refs, the ids of the files in Git LFS, and the pieces of the ref log that the cluster had lost, in order.
 	LeftOut []string `json:"left_out,omitempty"`
 }
 
@@ -230,7 +230,13 @@ func readManifest(ctx context.Context, store Store, name string) (m manifest, _ 
 	if err != nil || !sound || !bytes.Equal(again, data) {
 		return m, errMismatch(name)
 	}
-	return m, json.Unmarshal(stored.Manifest, &m)
+	if err := json.Unmarshal(stored.Manifest, &m); err != nil {
+		return m, err
+	}
+	if isCutShort := stored.Format < rulesFormat && decodeSettings(m.Settings).ObjectFormat != object.SHA1; isCutShort && m.Refs > 0 {
+		return m, &DamageError{name, "was written by the program of 0.4 or earlier, which cut each SHA-256 id short, and cannot be restored"}
+	}
+	return m, nil
 }
 
 // get is Store.Get for a file that must exist.

@@ -91,8 +91,11 @@ func (b *run) copyUntilLost(ctx context.Context, files []lfs.Pointer) (more bool
 			spans, outcome, err := b.receive(answer)
 			switch {
 			case outcome.Lasting:
-				more = true
-				return backoff.Permanent(b.leaveOut(file.OID))
+				more = answer.HasEnded()
+				if err := b.leaveOut(file.OID); err != nil || more {
+					return backoff.Permanent(err)
+				}
+				continue
 			case err != nil:
 				return err
 			case outcome.Gone:

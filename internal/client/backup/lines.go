@@ -181,9 +181,11 @@ func (b *run) copySlices(ctx context.Context, into holdings, wants []transfer.Wa
 	return b.send(ctx, transfer.ReadSlices, request, func(answer *transfer.Reader) error {
 		for _, want := range wants {
 			spans, outcome, err := b.receive(answer)
-			if outcome.Lasting { // The answer ends here.
-				gone[want.Line.ID] = true
-				return nil
+			if outcome.Lasting {
+				if gone[want.Line.ID] = true; answer.HasEnded() {
+					return nil
+				}
+				continue
 			}
 			if err == nil && !outcome.Gone {
 				err = b.note(ctx, into.of(want.Line), want.Line, outcome, spans)

@@ -18,14 +18,20 @@ var logBatchBytes = limit.Of(16<<20, 1<<10)
 
 // saveLog saves the entries that have left the refs' own records. It comes after those, as the entries travel.
 func (b *run) saveLog(ctx context.Context) error {
-	listing := transfer.LogListing{Repo: b.subject.Repo, Has: slices.Collect(maps.Keys(b.earlier.log))}
+	listing := transfer.LogListing{Repo: b.subject.Repo, Has: slices.Collect(maps.Keys(b.earlier.log)), Piecemeal: true}
 	for {
 		page, err := call(ctx, b.Job, transfer.ReadLog, listing)
-		if err != nil || page.Next == "" {
+		if isEnd := page.Next == "" && page.Within.Archive == ""; err != nil || isEnd {
 			return err
 		}
 		var pieces []logPiece
 		for _, read := range page.Pieces {
+			if read.Lost {
+				if err := b.leaveOut(nameOfPiece(read.ID)); err != nil {
+					return err
+				}
+				read.ID = "" // Its rows only note the gap, and must not pass for its own.
+			}
 			piece, had := b.earlier.log[read.ID]
 			if !had {
 				if _, err := b.writer.Write(read.Rows); err != nil {
@@ -41,7 +47,7 @@ func (b *run) saveLog(ctx context.Context) error {
 		if err := b.checkpointIfDue(ctx); err != nil {
 			return err
 		}
-		listing.After = page.Next
+		listing.After, listing.Within = page.Next, page.Within
 	}
 }
 

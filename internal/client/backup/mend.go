@@ -37,6 +37,8 @@ type mending struct {
 	*Job
 	from    *snapshot
 	subject transfer.Description
+	// hasFallback says that an earlier backup will be asked for what this one leaves out.
+	hasFallback bool
 	// sought holds the losses in hand, by the id of their line, file or piece.
 	sought map[string]*patch
 
@@ -62,20 +64,20 @@ func (j *Job) Mend(ctx context.Context, id string) (Mended, error) {
 	if err != nil {
 		return Mended{}, err
 	}
-	done, err := j.mendFrom(ctx, ids[0])
-	for _, id := range ids[1:] {
-		if err != nil || done.Unmet == 0 {
-			break
-		}
+	done, err := j.mendFrom(ctx, ids[0], len(ids) > 1)
+	for i := 1; i < len(ids) && err == nil && done.Unmet > 0; i++ {
 		var more Mended
-		more, err = j.mendFrom(ctx, id)
+		more, err = j.mendFrom(ctx, ids[i], i < len(ids)-1)
 		done.Patches, done.Lacking, done.Unmet = done.Patches+more.Patches, more.Lacking, more.Unmet
+		done.Exhausted = append(done.Exhausted, more.Exhausted...)
 	}
+	slices.Sort(done.Exhausted)
+	done.Exhausted = slices.Compact(done.Exhausted)
 	return done, err
 }
 
-func (j *Job) mendFrom(ctx context.Context, id string) (_ Mended, err error) {
-	m := &mending{Job: j, sought: map[string]*patch{}}
+func (j *Job) mendFrom(ctx context.Context, id string, hasFallback bool) (_ Mended, err error) {
+	m := &mending{Job: j, sought: map[string]*patch{}, hasFallback: hasFallback}
 	if m.from, err = open(ctx, j.Store, backupsDir, id); err != nil {
 		return m.done, err
 	}
@@ -120,7 +122,12 @@ func (m *mending) mendSought(ctx context.Context) error {
 	var unmatched []transfer.Loss
 	for id, p := range m.sought {
 		isUnmatched := p.Piece != "" && p.spans == nil
-		if isUnmatched && m.from.rememberedBy(m.subject) { // A doubted backup's rows may tell of updates that were undone.
+		switch {
+		case !isUnmatched:
+		case m.hasFallback && m.from.leavesOut(nameOfPiece(p.Piece)):
+			m.lacks(DescribeLeftOut(nameOfPiece(p.Piece)))
+			delete(m.sought, id)
+		case m.from.rememberedBy(m.subject): // A doubted backup's rows may tell of updates that were undone.
 			unmatched = append(unmatched, p.Loss)
 			delete(m.sought, id)
 		}

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 // saveNotesAndRefs reads the notes first. So each change that was waiting for checks has its commits in the backup,
@@ -166,12 +167,26 @@ func (r *restore) restoreNotes(ctx context.Context) error {
 	return restorePages(ctx, r, partNotes, transfer.WriteNotes)
 }
 
-// restorePages sends each page of a part as it is.
+// restoredPageBytes is about the most that one call sends of a page. Release 0.5 saved pages of up to 256 MiB.
+var restoredPageBytes = limit.Of(16<<20, 8<<10)
+
+// restorePages sends each page of a part by itself.
 func restorePages[T any](ctx context.Context, r *restore, part string, write transfer.Step[transfer.For[[]T], struct{}]) error {
+	var send func(entries []T) error
+	send = func(entries []T) error {
+		if half := len(entries) / 2; half > 0 && len(transfer.Encode(entries)) > restoredPageBytes {
+			if err := send(entries[:half]); err != nil {
+				return err
+			}
+			return send(entries[half:])
+		}
+		_, err := call(ctx, r.Job, write, transfer.For[[]T]{Repo: r.target.Repo, Body: entries})
+		return err
+	}
 	for _, name := range r.from.Parts[part] {
 		page, err := readPage[T](ctx, r.Store, r.from.files[name])
 		if err == nil {
-			_, err = call(ctx, r.Job, write, transfer.For[[]T]{Repo: r.target.Repo, Body: page})
+			err = send(page)
 		}
 		if err != nil {
 			return err

@@ -4,9 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 )
 
-// A backup is partial if it leaves out refs, or files in Git LFS, that the cluster is known to have lost. A failure that may
+// A backup is partial if it leaves out refs, files in Git LFS or pieces of the ref log that the cluster is known to have lost. A failure that may
 // pass leaves out nothing: it fails the backup. A partial backup stands in for an earlier one only if that left out all the same
 // things. So a prune keeps the last sound copy of each, and a mend and the next backup go back to it.
 //
@@ -16,8 +17,33 @@ import (
 // maxLeftOut bounds a manifest's list (I7).
 const maxLeftOut = 100_000
 
-// leaveOut notes a ref or a file that cannot be saved. Nearly every ref rests on trunk, so a backup without that would be of no use.
+// errTidied ends a run that meant to copy again what the store has, to keep that tidy, and so may have met a loss needlessly.
+var errTidied = fmt.Errorf("%w: the cluster has lost something that the place may have", errBeginAgain)
+
+const piecePrefix = "log/"
+
+func nameOfPiece(id string) string { return fmt.Sprintf("%s%x", piecePrefix, id) }
+
+// DescribeLeftOut says what an entry of Summary.LeftOut stands for.
+func DescribeLeftOut(name string) string {
+	switch {
+	case strings.HasPrefix(name, "refs/"):
+		return name
+	case strings.HasPrefix(name, piecePrefix):
+		return "a part of the ref log, " + strings.TrimPrefix(name, piecePrefix)
+	default:
+		return "the file " + name + " in Git LFS"
+	}
+}
+
+// leaveOut notes something that cannot be saved. Nearly every ref rests on trunk, so a backup without that would be of no use.
 func (b *run) leaveOut(name string) error {
+	if b.earlier.hasTidied {
+		return errTidied
+	}
+	if b.manifest.leavesOut(name) {
+		return nil
+	}
 	if name == b.subject.Trunk || len(b.manifest.LeftOut) == maxLeftOut {
 		return fmt.Errorf("the cluster has lost some of %s; see `coppice fsck %s` and `coppice mend --help`", name, b.Repo)
 	}

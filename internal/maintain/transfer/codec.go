@@ -96,9 +96,19 @@ func (r *Reader) Message(into any) error {
 		return err
 	}
 	if err := Decode(message.Bytes(), into); err != nil {
-		return refusef("a message cannot be read; use the same release as the cluster: %.200v", err)
+		return errUnreadable(err)
 	}
 	return nil
+}
+
+func errUnreadable(cause error) error {
+	return refusef("a message cannot be read; use the same release as the cluster: %.200v", cause)
+}
+
+// HasEnded reports whether nothing more can be read.
+func (r *Reader) HasEnded() bool {
+	_, err := r.Peek(1)
+	return err != nil
 }
 
 // Chunks copies a run of chunks.

@@ -73,7 +73,7 @@ func (s *Service) readLFS(ctx context.Context, in *Reader, out *Writer) error {
 		_, _ = f.held.WriteTo(out)
 		out.EndChunks()
 		out.Message(f.outcome)
-		if f.outcome.Failure != "" {
+		if f.outcome.endsAnswer() {
 			break
 		}
 	}

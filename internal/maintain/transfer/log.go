@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -13,51 +14,86 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// logPageBytes is the size at which a page of the log takes no more records.
-const logPageBytes = 8 << 20
-
 // readLog lists pins in order, and the archives are the last of those. Entries travel the same way, from a ref to a pin
 // to an archive, so a caller that has read the refs first misses none.
-func (s *Service) readLog(ctx context.Context, asked LogListing) (page LogPage, _ error) {
+func (s *Service) readLog(ctx context.Context, asked LogListing) (LogPage, error) {
 	if _, err := s.served(ctx, asked.Repo); err != nil {
-		return page, err
+		return LogPage{}, err
 	}
 	slices.Sort(asked.Has)
-	var carried []byte
-	var due []packstore.Location
-	var dueBytes int64
+	plan, after := logPlan{asked: asked}, asked.After
 	for pin, err := range s.Store.RefDB.Page(ctx, asked.Repo, refstore.KindPin, asked.After, recordsPerPage) {
 		if err != nil {
-			return page, err
+			return LogPage{}, err
 		}
-		page.Next, carried = pin.Key.Name, append(carried, reflog.Rows(pin)...)
-		if pin.Kind == refdb.Archive {
-			for _, at := range pin.Locations() {
-				if _, had := slices.BinarySearch(asked.Has, pieceID(at)); had {
-					page.Pieces = append(page.Pieces, LogPiece{ID: pieceID(at)})
-				} else {
-					due, dueBytes = append(due, at), dueBytes+at.Size
-				}
-			}
+		if pin.Kind == refdb.Archive && !plan.addPacks(pin) {
+			plan.Next = after
+			break
 		}
-		if dueBytes+int64(len(carried)) >= logPageBytes {
+		after = pin.Key.Name
+		plan.Next, plan.carried = after, append(plan.carried, reflog.Rows(pin)...)
+		if plan.isFull() {
 			break
 		}
 	}
-	read := func(ctx context.Context, at packstore.Location) (LogPiece, error) {
-		rows, err := reflog.ReadRows(ctx, packstore.Uncached(s.Store.Packs), at)
-		return LogPiece{pieceID(at), rows}, err
+	read := func(ctx context.Context, due duePack) (LogPiece, error) {
+		rows, err := reflog.ReadRows(ctx, packstore.Uncached(s.Store.Packs), due.Location)
+		s.Store.MarkUnreadable(ctx, due.archive, err) // The caller's next try then finds it marked.
+		return LogPiece{ID: pieceID(due.Location), Rows: rows}, err
 	}
-	for piece, err := range ahead.Load(ctx, heldAtOnce, due, func(at packstore.Location) int64 { return at.Size }, read) {
+	for piece, err := range ahead.Load(ctx, heldAtOnce, plan.due, func(due duePack) int64 { return due.Size }, read) {
 		if err != nil {
-			return page, err
+			return LogPage{}, err
 		}
-		page.Pieces = append(page.Pieces, piece)
+		plan.Pieces = append(plan.Pieces, piece)
 	}
-	if len(carried) > 0 {
-		page.Pieces = append(page.Pieces, LogPiece{Rows: carried})
+	if len(plan.carried) > 0 {
+		plan.Pieces = append(plan.Pieces, LogPiece{Rows: plan.carried})
 	}
-	return page, nil
+	return plan.LogPage, nil
+}
+
+// logPlan is a page whose packs have yet to be read.
+type logPlan struct {
+	LogPage
+	asked LogListing
+	// carried is the rows that are in the pins themselves.
+	carried  []byte
+	due      []duePack
+	dueBytes int64
+}
+
+type duePack struct {
+	packstore.Location
+	archive *line.Line
+}
+
+func (p *logPlan) isFull() bool { return p.dueBytes+int64(len(p.carried)) >= pageBytes }
+
+// addPacks reports whether the page has room for the rest of an archive's packs.
+func (p *logPlan) addPacks(archive *refdb.Record) bool {
+	at := LogPlace{Archive: archive.Key.Name}
+	if p.asked.Within.Archive == at.Archive {
+		at = p.asked.Within
+	}
+	for _, k := range archive.Line.Packs {
+		_, had := slices.BinarySearch(p.asked.Has, pieceID(k.Location))
+		switch {
+		case k.Last <= at.Sent:
+			continue
+		case p.asked.Piecemeal && p.isFull():
+			p.Within = at
+			return false
+		case had:
+			p.Pieces = append(p.Pieces, LogPiece{ID: pieceID(k.Location)})
+		case p.asked.Piecemeal && k.Lost:
+			p.Pieces = append(p.Pieces, LogPiece{ID: pieceID(k.Location), Rows: reflog.GapOf(k), Lost: true})
+		default:
+			p.due, p.dueBytes = append(p.due, duePack{k.Location, archive.Line}), p.dueBytes+k.Size
+		}
+		at.Sent = k.Last
+	}
+	return true
 }
 
 func pieceID(at packstore.Location) string { return string(at.Name.Nonce[:]) }

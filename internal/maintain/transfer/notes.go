@@ -30,11 +30,15 @@ func (s *Service) readNotes(ctx context.Context, after For[Note]) (notes []Note,
 	if page.Kind == refstore.KindAgreement {
 		page.Prefix = refstore.SkippedLFS
 	}
+	var size int64
 	for r, err := range s.Store.RefDB.Notes(ctx, page) {
 		if err != nil {
 			return nil, err
 		}
-		notes = append(notes, Note{r.Key.Kind, []byte(r.Key.Name), r.Encode()})
+		note := Note{r.Key.Kind, []byte(r.Key.Name), r.Encode()}
+		if notes, size = append(notes, note), size+int64(len(note.Value)); size >= pageBytes {
+			break
+		}
 	}
 	return notes, nil
 }

@@ -9,9 +9,12 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -23,9 +26,23 @@ import (
 // recordsPerPage is how many records one step lists.
 var recordsPerPage = limit.Of(MaxItems, 5)
 
+// pageBytes is the size at which a page of notes, or of the log, takes no more (I7).
+var pageBytes = limit.Of[int64](8<<20, 4<<10)
+
 var errTooMany = refusef("a call may be about %d refs or lines at most", MaxItems)
 
-func (s *Service) describe(ctx context.Context, asked Subject) (Description, error) {
+// describeToProgram refuses a SHA-256 repository to the program of 0.4, which would save each id cut to 20 bytes. No program
+// states its release, but all later ones send the key Processes.
+func (s *Service) describeToProgram(ctx context.Context, request cbor.RawMessage) (Description, error) {
+	var asked Subject
+	var sent struct{ Processes cbor.RawMessage }
+	if err := cmp.Or(Decode(request, &asked), Decode(request, &sent)); err != nil {
+		return Description{}, errUnreadable(err)
+	}
+	return s.describe(ctx, asked, sent.Processes != nil)
+}
+
+func (s *Service) describe(ctx context.Context, asked Subject, knowsSHA256 bool) (Description, error) {
 	if err := s.Catalog.Sync(ctx); err != nil {
 		return Description{}, err
 	}
@@ -48,6 +65,9 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 	repo, err := s.served(ctx, asked.Repo)
 	if err != nil {
 		return Description{}, err
+	}
+	if repo.ObjectFormat != object.SHA1 && !knowsSHA256 {
+		return Description{}, refusef("%s has SHA-256 ids, which this program would cut short; use the same release as the cluster", repo.Name)
 	}
 	described := Description{
 		Repo: repo.ID, Name: repo.Name, Trunk: repo.Trunk, Now: clock.Now().UnixMicro(), Processes: processes,

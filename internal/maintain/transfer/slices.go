@@ -90,7 +90,7 @@ func (s *Service) readSlices(ctx context.Context, in *Reader, out *Writer) error
 		}
 		out.EndChunks()
 		out.Message(outcome)
-		if outcome.Failure != "" {
+		if outcome.endsAnswer() {
 			break
 		}
 	}

@@ -165,10 +165,12 @@ type Outcome struct {
 	// Gone says that the line is no longer as it was described, and Differs that it has another root at After.
 	Gone    bool `cbor:",omitempty"`
 	Differs bool `cbor:",omitempty"`
-	// Failure ends the whole answer. It is Lasting if what was wanted is known to be lost.
+	// Failure ends the whole answer, unless it is Lasting: what was wanted is known to be lost. A node of 0.5 ends its answer then too.
 	Failure string `cbor:",omitempty"`
 	Lasting bool   `cbor:",omitempty"`
 }
+
+func (o *Outcome) endsAnswer() bool { return o.Failure != "" && !o.Lasting }
 
 // LogListing asks for the ref log that is kept outside the refs' own records, from after a key.
 type LogListing struct {
@@ -176,18 +178,29 @@ type LogListing struct {
 	After string
 	// Has are the ids of the pieces whose rows need not be sent.
 	Has []string
+	// Piecemeal says that the caller understands Within, and a piece that is Lost. The program of 0.5 would pass over both in silence.
+	Piecemeal bool
+	Within    LogPlace
 }
 
-// LogPage answers a LogListing. Next is empty at the end.
+// LogPlace is how far the archive with some key has been sent. Entries only ever move to packs with later positions.
+type LogPlace struct {
+	Archive string
+	Sent    line.Position
+}
+
+// LogPage answers a LogListing. Next and Within are for the next one, and are both zero at the end.
 type LogPage struct {
 	Pieces []LogPiece
 	Next   string
+	Within LogPlace
 }
 
-// LogPiece is some rows of the ref log. One that has an ID never changes.
+// LogPiece is some rows of the ref log. One that has an ID never changes. If it is Lost, its rows only note the gap.
 type LogPiece struct {
 	ID   string
 	Rows []byte
+	Lost bool `cbor:",omitempty"`
 }
 
 // Plan asks for a backup to be restored under a name.

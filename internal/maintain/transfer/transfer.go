@@ -54,7 +54,7 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 	}
 	switch step {
 	case Describe.Name:
-		return serve(ctx, in, out, s.describe)
+		return serve(ctx, in, out, s.describeToProgram)
 	case Measure.Name:
 		return serve(ctx, in, out, s.measure)
 	case ReadRefs.Name:

@@ -129,6 +129,9 @@ func writeAll[T parcel](
 
 // writeItem stores each slice as a pack, and then names it in the record (I2).
 func (s *Service) writeItem(ctx context.Context, repo *cluster.Repo, item Item, data io.Reader) error {
+	if item.IsRef() && item.Ref.Tip.Format() != repo.ObjectFormat {
+		return refusef("the backup's id for %s is not of the repository's format", item.Ref.Line.Ref)
+	}
 	if len(item.Slices) == 0 {
 		return s.createRecord(ctx, repo, item, nil)
 	}

@@ -146,7 +146,7 @@ func Drop(ctx context.Context, db *refdb.DB, from *refdb.Record, index int) (upT
 		kept.Packs[index].After = dropped.After
 	}
 	to.Line, to.Time = &kept, later(to.Time, endOf(dropped).Add(-time.Second))
-	to.LogTail = gapRow(endOf(dropped)).appendTo(slices.Clip(to.LogTail))
+	to.LogTail = slices.Concat(to.LogTail, GapOf(dropped))
 	return endOf(dropped), db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to})
 }
 

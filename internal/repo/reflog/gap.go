@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -22,6 +23,9 @@ func (e *GapError) Error() string {
 func gapRow(upTo time.Time) row {
 	return row{gapName, logTail{upTo.UnixMicro(), []Entry{{Time: upTo}}}.encode()}
 }
+
+// GapOf returns the row that notes the want of an archive's pack.
+func GapOf(k line.Pack) []byte { return gapRow(endOf(k)).appendTo(nil) }
 
 // Gaps returns the end of each gap that some rows note, in microseconds.
 func Gaps(encoded []byte) (ends []int64, _ error) {
