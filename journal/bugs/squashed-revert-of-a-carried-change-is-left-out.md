@@ -19,7 +19,9 @@ A squash of 065f5527 lists no parts, and is known by its message.
 **Cost.** A merge or squash of several commits reads the folders that each one changes. A commit costs two more merges if both the branch and a later commit change one of its files.
 A change that would lose an undo, or has over 32 such commits, also reads the queue's commits since its fork, on its own budget. Nothing was timed.
 
-**A limit.** The file stays, as with Git, if the branch has renamed it since, or if the author merges the squash and so brings it back.
-To follow the rename, every change that adds a file and deletes it would search all that the branch has added. Git's tree is what is promised, and `TestAFileThatWasRenamedAfterASquashOutlastsItsUndoAsWithGit` shows that Git makes the same.
+**A file that was renamed since** stayed until 0.6, as it does with Git, because no tree shows the loss. Now any commit that adds a file which its change deletes is sought among the squashes,
+so such a change reads the queue's commits since its fork. To have every squash stand for the parts that it keeps was tried first, and missed a part of which the squash had undone something else.
 
-**Test.** `TestAChangeNeverLandsWithoutItsUndoOfAPartOfASquash`, and the three after it.
+**A limit.** The file stays, as with Git, if the author merges the squash and so brings it back.
+
+**Test.** `TestAChangeNeverLandsWithoutItsUndoOfAPartOfASquash`, and the four after it.

@@ -80,6 +80,42 @@ func Disputed(ctx context.Context, objects Objects, base, edited, later, merged 
 	return false, err
 }
 
+// Deletes reports whether later lacks some file that the edit from base to edited has added. It reads only the folders of that edit.
+func Deletes(ctx context.Context, objects Objects, base, edited, later object.ID) (bool, error) {
+	memory := &scratch{Objects: objects}
+	defer memory.end(ctx)
+	err := findDeletion(ctx, memory, "", [3]object.ID{base, edited, later})
+	if errors.Is(err, errStopped) {
+		return true, nil
+	}
+	return false, err
+}
+
+// findDeletion returns errStopped at the first such file in the successive versions of a folder.
+func findDeletion(ctx context.Context, objects Objects, path string, versions [3]object.ID) error {
+	if versions[0] == versions[1] || versions[1] == versions[2] {
+		return nil
+	}
+	trees, err := readTrees(ctx, objects, path, versions)
+	if err != nil {
+		return err
+	}
+	return align(trees, nil, func(name string, sides [3]entry) error {
+		switch isPassing := !sides[0].exists() && !sides[2].exists(); {
+		case !sides[1].exists() || sides[0] == sides[1] || sides[1] == sides[2]:
+			return nil
+		case strings.HasSuffix(name, "/"):
+			if err := notePath(ctx, objects, path, name); err != nil {
+				return err
+			}
+			return findDeletion(ctx, objects, path+name, idsOf(sides))
+		case isPassing:
+			return errStopped
+		}
+		return nil
+	})
+}
+
 // findDispute returns errStopped at the first such file in the successive versions of a folder.
 func findDispute(ctx context.Context, objects Objects, path string, versions [3]object.ID, merged object.ID) error {
 	if versions[0] == versions[1] || versions[1] == versions[2] || versions[2] == merged {

@@ -16,13 +16,12 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
 	reposAtOnce = 16
 	// squashesWithin bounds the search of squashes. It reads packs, which may be lost, and no status is worth keeping pushes out for.
-	squashesWithin, squashesPause = 30 * time.Second, time.Second
+	squashesWithin = 30 * time.Second
 )
 
 // Changes migrates the changes that one repository's merge queues have, in a cluster or from a backup. No queue may be running.
@@ -56,12 +55,8 @@ func holdUnvouched(ctx context.Context, stores Stores) error {
 }
 
 func examineChanges(ctx context.Context, stores Stores) error {
-	searching, cancel := context.WithTimeout(ctx, squashesWithin)
-	defer cancel()
-	return errors.Join(eachRepo(searching, stores, func(ctx context.Context, changes Changes) error {
-		changes.Examine(ctx)
-		return nil
-	}), ctx.Err())
+	until := time.Now().Add(squashesWithin)
+	return eachRepo(ctx, stores, func(ctx context.Context, changes Changes) error { return changes.examineUntil(ctx, until) })
 }
 
 // Hold keeps each waiting change from landing if release 0.3 has lost what would show its credential to be sound. To drop it
@@ -112,26 +107,22 @@ func pushArguments(c *checks.Change) string {
 	return arguments
 }
 
-// Examine corrects the changes that landed beneath a squash unnoticed, and names those that wait, so that they can be replaced.
-// It tries until squashesWithin has passed, and then logs the failure.
-func (m Changes) Examine(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, squashesWithin)
+// Examine corrects the changes that landed beneath a squash unnoticed. What is not done in squashesWithin is left to the queues' rounds.
+func (m Changes) Examine(ctx context.Context) error {
+	return m.examineUntil(ctx, time.Now().Add(squashesWithin))
+}
+
+func (m Changes) examineUntil(ctx context.Context, until time.Time) error {
+	searching, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	lander := mergequeue.New(mergequeue.Config{Store: m.Store, Pusher: push.New(m.Store, push.Config{})})
-	for {
-		branches, err := checks.Branches(ctx, m.Store.RefDB, m.Repo.ID)
-		for _, branch := range branches {
-			err = errors.Join(err, lander.FindOverlooked(ctx, m.Repo, m.queue(branch)), lander.NameWaiting(ctx, m.Repo, m.queue(branch)))
-		}
-		if err == nil {
-			return
-		}
-		if !wait.For(ctx, squashesPause) {
-			slog.Warn("an earlier release's change may be called dropped though it landed in a squash, or may not be replaced",
-				"repo", m.Repo.Title(), "err", err)
-			return
+	branches, err := checks.Branches(ctx, m.Store.RefDB, m.Repo.ID)
+	for _, branch := range branches {
+		if lander.FindOverlooked(searching, m.Repo, m.queue(branch)) != nil {
+			err = errors.Join(err, m.queue(branch).SetMayOverlook(ctx, true))
 		}
 	}
+	return err
 }
 
 func (m Changes) queue(branch string) *checks.Queue {

@@ -24,7 +24,9 @@ func (s *Service) migrateChanges(ctx context.Context, asked For[Source]) (warnin
 		return nil, nil
 	}
 	changes := migrate.Changes{Store: s.Store, Catalog: s.Catalog, Repo: repo, Permit: s.whileRestoring(repo.ID)}
-	changes.Examine(ctx)
+	if err := changes.Examine(ctx); err != nil {
+		return nil, err
+	}
 	if len(saved.LandingKey.Signers) > 0 { // From format 5 every repository has a signer, and from format 4 every new one.
 		return nil, nil
 	}

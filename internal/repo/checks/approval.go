@@ -16,27 +16,30 @@ func vetoes(statuses []Status) (places []int) {
 		if !heard[s.By()] && s.State.Failed() {
 			places = append(places, i)
 		}
-		heard[s.By()] = true
+		heard[s.By()], heard[s.Reporter] = true, true // Release 0.4 kept no subject, so any holder of the trust can lift its vetoes.
 	}
 	return places
 }
 
-// weigh returns the statuses of an approval that bear on a change, with the one that counts first.
-func (c *Change) weigh(approval cluster.Check, statuses []Status) []Status {
+// weigh returns the statuses of an approval that bear on a commit, with the one that counts first.
+func weigh(approval cluster.Check, pushers []Pusher, statuses []Status) []Status {
 	if standing := vetoes(statuses); len(standing) > 0 {
 		return statuses[standing[0]:]
 	}
-	return slices.DeleteFunc(statuses, func(s Status) bool { return s.State.Failed() || c.Excludes(approval, s) })
+	return slices.DeleteFunc(statuses, func(s Status) bool { return s.State.Failed() || s.IsOwn(approval, pushers) })
 }
 
-// Excludes reports whether a status cannot approve the change, since it is the pusher's own. An administrator's credential can,
-// as it could lift the rule, unless an issuer says which person holds it.
-func (c *Change) Excludes(approval cluster.Check, s Status) bool {
-	switch {
-	case !approval.ExcludesPusher():
+// IsOwn reports whether a status cannot approve a commit, since it is from one of its pushers. An administrator's credential can,
+// as it could lift the rule, unless an issuer says which person holds it. If no pusher is known, anyone may be one.
+func (s Status) IsOwn(approval cluster.Check, pushers []Pusher) bool {
+	if !approval.ExcludesPusher() || s.Admin && s.Subject == "" {
 		return false
-	case s.Subject != "":
-		return s.Subject == c.User
 	}
-	return s.Reporter == c.Pusher && !s.Admin
+	by := PusherOf(s.Reporter, s.Subject)
+	return len(pushers) == 0 || slices.ContainsFunc(pushers, func(p Pusher) bool {
+		if s.Subject != "" {
+			return p.User == by.User
+		}
+		return p.Credential == by.Credential
+	})
 }

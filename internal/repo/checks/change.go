@@ -63,6 +63,9 @@ type Change struct {
 	// Name is what its pusher gave as -o change, if anything. Versions has that and the names of the Commits, until it is saved as ended.
 	Name     string   `json:"name,omitempty"`
 	Versions Versions `json:"versions,omitempty"`
+	// Named says that its commits have been read for their names. An earlier release drops that and Pushers when it saves a change.
+	Named   bool    `json:"named,omitempty"`
+	Pushers Pushers `json:"pushers,omitempty"`
 	// After is the line of the last Discard that the head had when the change came.
 	After line.ID `json:"after,omitzero"`
 	// Bytes is the size of what its commits add.
@@ -173,6 +176,7 @@ func (c *Change) Drop(reason Reason, format string, args ...any) {
 
 func (c *Change) end(stage Stage, became object.ID) {
 	c.Stage, c.Became, c.Ended = stage, became, clock.Now().UTC()
+	c.Pushers = Pushers{c.Commit: union(c.tipPushers())}
 	c.Commits, c.Undone, c.Seconders = nil, nil, nil
 }
 
@@ -201,16 +205,16 @@ func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Chang
 			continue
 		}
 		if c.Candidate != nil {
-			questions[2*i] = Question{[]object.ID{c.Candidate.Commit}, tests, c}
+			questions[2*i] = Question{Commits: []object.ID{c.Candidate.Commit}, Checks: tests}
 		}
-		questions[2*i+1] = Question{[]object.ID{c.Commit}, approvals, c}
+		questions[2*i+1] = Question{[]object.ID{c.Commit}, approvals, Pushers{c.Commit: c.tipPushers()}}
 	}
 	answers := Ask(ctx, q.DB, q.Repo, questions...)
 	reports, questions := make([]Reports, len(changes)), make([]Question, len(changes))
 	for i, c := range changes {
 		reports[i] = Reports{answers[2*i], answers[2*i+1]}
 		if len(c.Commits) > 1 && reports[i].Approvals.Verdict().State == Success {
-			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals, c}
+			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals, c.PushersOf()}
 		}
 	}
 	for i, more := range Ask(ctx, q.DB, q.Repo, questions...) {

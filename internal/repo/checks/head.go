@@ -16,7 +16,7 @@ import (
 // maxDiscards bounds those that a head lists (I7).
 const maxDiscards = 64
 
-// head is the record that orders a queue's landings against whatever forbids them. A landing expects the head as it was
+// head is the record that orders a checked branch's moves against whatever forbids them. A landing, or a plain push, expects the head as it was
 // before anything was decided. So whoever takes a pass back, or takes commits off the branch, writes the head before answering.
 type head struct {
 	// Landed are the refs of the candidates that the last swap landed.
@@ -27,6 +27,8 @@ type head struct {
 	Interruptions int `json:"interruptions,omitempty"`
 	// Sought lets a change be withdrawn while the branch's packs cannot be read. It is safe to forget.
 	Sought search `json:"sought,omitzero"`
+	// Overlooks says that the squashes of an earlier release have yet to be searched for the changes beneath them.
+	Overlooks bool `json:"overlooks,omitempty"`
 }
 
 // search says that a tip of the branch had none of the waiting changes that were queued up to some time.
@@ -111,8 +113,22 @@ func WithUnknownDiscard(stored []byte) ([]byte, error) {
 	return put(key, refstore.Absent, h).Put, nil
 }
 
-// StaysClosed returns a step that fails if the queue is open.
-func (q *Queue) StaysClosed() refstore.Step { return refstore.Step{Key: q.headKey()} }
+// MayOverlook reports whether the head, as it was read, asks for a search of old squashes.
+func (q *Queue) MayOverlook() bool { return q.head.Overlooks }
+
+// SetMayOverlook asks for such a search, or says that it is done. It leaves the queue open, so that rounds go on.
+func (q *Queue) SetMayOverlook(ctx context.Context, may bool) error {
+	return Retry(ctx, func() error {
+		if err := q.ReadHead(ctx); err != nil || q.head.Overlooks == may {
+			return err
+		}
+		q.head.Overlooks = may
+		return q.writeHead(ctx)
+	})
+}
+
+// Expecting returns a step that fails unless the head is as it was read, or if it was not read, absent.
+func (q *Queue) Expecting() refstore.Step { return refstore.Step{Key: q.headKey(), Expect: q.version} }
 
 // LastDiscard is what a change that is admitted now comes After.
 func (q *Queue) LastDiscard() (left line.ID) {

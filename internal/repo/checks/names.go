@@ -14,21 +14,31 @@ import (
 // Versions maps what a pusher calls a change, or one of its commits, to the commit that has that name. A key is a NameKey.
 type Versions map[string]object.ID
 
-// NameKey is short, however long a name is, since a change's record has up to two for each commit.
+// NameKey is short, however long a name is, since a change's record has a few for each commit.
 func NameKey(name string) string {
 	sum := sha256.Sum256([]byte(name))
 	return hex.EncodeToString(sum[:8])
 }
 
-// Sharing reads the head and the whole queue, and returns the changes that have any name of some versions.
-func (q *Queue) Sharing(ctx context.Context, names Versions) (changes []*Change, _ error) {
+// AddVersion gives a name to one of the change's commits, unless another has it.
+func (c *Change) AddVersion(name string, commit object.ID) {
+	if c.Versions == nil {
+		c.Versions = Versions{}
+	}
+	if _, taken := c.Versions[name]; !taken {
+		c.Versions[name] = commit
+	}
+}
+
+// Sharing reads the head and the whole queue. It returns the changes that have any name of some versions, and any others that are wanted.
+func (q *Queue) Sharing(ctx context.Context, names Versions, wanted func(*Change) bool) (changes []*Change, _ error) {
 	return q.read(ctx, func(c *Change) bool {
 		for key := range c.Versions {
 			if _, shared := names[key]; shared {
 				return true
 			}
 		}
-		return false
+		return wanted(c)
 	})
 }
 

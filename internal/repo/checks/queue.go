@@ -24,7 +24,8 @@ import (
 //	KindOutcome  c COMMIT            the same, to be found by its commit
 //	KindOutcome  d HASH              the date of a commit that was asked for through the API
 //	KindOutcome  n NAME              the commit that last landed under a name
-const byCommit, byAge, byRequest, byName = "c", "@", "d", "n"
+//	KindOutcome  p COMMIT            who first brought a commit beneath a tip
+const byCommit, byAge, byRequest, byName, byPushers = "c", "@", "d", "n", "p"
 
 // maxOutcomes bounds those that are kept for one branch (I7).
 const maxOutcomes = 50_000
@@ -64,6 +65,9 @@ func (c *Change) Cursor() string {
 
 // Unsettled reports whether a change has landed, though its record does not say so yet. Save puts that right.
 func (c *Change) Unsettled() bool { return c.Stage == Landed && c.version != refstore.Absent }
+
+// HasLeft reports whether a change has ended, and that has been saved.
+func (c *Change) HasLeft() bool { return !c.Ended.IsZero() && c.version == refstore.Absent }
 
 // IsOpen reports whether the queue had a head when it was read.
 func (q *Queue) IsOpen() bool { return q.version != refstore.Absent }
@@ -221,7 +225,7 @@ func (q *Queue) Landing(changes []*Change) (steps []refstore.Step) {
 			steps = append(steps, refstore.Step{Key: q.key(refstore.KindQueued, byCommit+c.Commit.String()), Expect: c.version})
 		}
 	}
-	return append(steps, put(q.headKey(), q.version, head{Landed: slices.Compact(landed), Discards: q.head.Discards}))
+	return append(steps, put(q.headKey(), q.version, head{Landed: slices.Compact(landed), Discards: q.head.Discards, Overlooks: q.head.Overlooks}))
 }
 
 // Open gives the queue a head. Absence can recur, so no landing may rely on that.

@@ -49,6 +49,7 @@ func (c *Change) PassOn(repo *cluster.Repo) bool {
 }
 
 func (c *Change) handTo(next Seconder, later []Seconder) {
+	c.keepTipPushers()
 	*c = *c.under(next)
 	c.Seconders, c.Held = later, ""
 }

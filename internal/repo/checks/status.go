@@ -219,8 +219,8 @@ func Statuses(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit obj
 type Question struct {
 	Commits []object.ID
 	Checks  []cluster.Check
-	// Of is the change for which it is asked. It may be nil if no check is an approval.
-	Of *Change
+	// Pushers has those of each commit, if any check is an approval.
+	Pushers map[object.ID][]Pusher
 }
 
 // An Answer has the status that counts for each commit and check of a Question. That is the latest from a reporter whom
@@ -273,7 +273,7 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 		}
 		statuses = slices.DeleteFunc(statuses, func(s Status) bool { return !s.CountsFor(a.check) })
 		if a.check.Approval {
-			statuses = questions[a.question].Of.weigh(a.check, statuses)
+			statuses = weigh(a.check, questions[a.question].Pushers[a.commit], statuses)
 		}
 		if len(statuses) > 0 && counts.unread == nil {
 			counts = statuses[0]
@@ -286,9 +286,9 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 	return answers
 }
 
-// VerdictOn is the Verdict of some tests of one commit.
-func VerdictOn(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit object.ID, checks []cluster.Check) (Status, error) {
-	answer := Ask(ctx, db, repo, Question{Commits: []object.ID{commit}, Checks: checks})[0]
+// VerdictOn is the Verdict of some checks of one commit. Only an approval needs its pushers.
+func VerdictOn(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit object.ID, checks []cluster.Check, by ...Pusher) (Status, error) {
+	answer := Ask(ctx, db, repo, Question{[]object.ID{commit}, checks, Pushers{commit: by}})[0]
 	if err := answer.Err(); err != nil {
 		return Status{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/support/panics"
@@ -21,6 +22,8 @@ type NewApproval struct {
 	// Name is that of an approval which the branch requires. Without one, it is each that the caller may give.
 	Name        string `json:"name,omitempty"`
 	Description string `json:"description,omitempty"`
+	// Commits, if given, are those that the approver has seen. A tip that is pushed again may bring more than it did.
+	Commits []object.ID `json:"commits,omitempty"`
 }
 
 // approveChange is safe to repeat.
@@ -29,6 +32,9 @@ func (s *server) approveChange(ctx context.Context, r request) (Change, error) {
 	if err := r.decode(&asked); err != nil {
 		return Change{}, err
 	}
+	if _, isShort := r.Repo.ObjectFormat.ParseAbbreviation(r.http.PathValue("commit")); isShort {
+		return Change{}, invalid("approve a change by its whole id, as `coppice queue list` prints it, since another can be made to begin alike")
+	}
 	q, c, err := s.findChange(ctx, r)
 	if _, outdated := s.Gateway.Renew(ctx, r.Call); outdated != nil || err != nil {
 		return Change{}, cmp.Or(outdated, err)
@@ -36,15 +42,13 @@ func (s *server) approveChange(ctx context.Context, r request) (Change, error) {
 	if c.Stage != checks.Waiting {
 		return Change{}, conflict("the change waits no longer; `coppice queue show %s %s` says how it ended", r.Repo.Name, c.Commit)
 	}
-	passes, err := asked.passes(r, c)
+	unseen := slices.IndexFunc(c.Commits, func(id object.ID) bool { return !slices.Contains(asked.Commits, id) })
+	if asked.Commits != nil && unseen >= 0 {
+		return Change{}, conflict("nothing was approved, since the change also brings %s; look at it again", c.Commits[unseen])
+	}
+	statuses, err := asked.passes(r, c)
 	if err != nil {
 		return Change{}, err
-	}
-	var statuses []checks.Status
-	for _, commit := range c.Commits {
-		for _, pass := range passes {
-			statuses = append(statuses, pass.of(r, commit))
-		}
 	}
 	if err := s.reportAll(ctx, r, statuses); err != nil {
 		return Change{}, err
@@ -87,8 +91,9 @@ func (s *server) reportAll(ctx context.Context, r request, statuses []checks.Sta
 	return nil
 }
 
-// passes returns what to report of each commit.
-func (a NewApproval) passes(r request, c *checks.Change) (passes []NewStatus, refusal error) {
+// passes returns what to report. That leaves out any commit beneath the tip which the caller has pushed.
+func (a NewApproval) passes(r request, c *checks.Change) (passes []checks.Status, refusal error) {
+	pushers := c.PushersOf()
 	approvals := slices.DeleteFunc(r.Repo.RuleFor(c.Branch).Approvals(), func(c cluster.Check) bool { return a.Name != "" && !c.Is(a.Name) })
 	refusal = unprocessable("%s requires no such approval; `coppice policy show %s` lists them", c.Branch, r.Repo.Name)
 	for _, approval := range approvals {
@@ -100,10 +105,14 @@ func (a NewApproval) passes(r request, c *checks.Change) (passes []NewStatus, re
 		case checks.MayReport(r.Repo, r.Who, approval.Name) != nil || !status.CountsFor(approval):
 			refusal = gateway.Problemf(http.StatusForbidden, "your token may not give the approval %q; `coppice policy show %s` says who may",
 				approval.Name, r.Repo.Name)
-		case c.Excludes(approval, status):
+		case status.IsOwn(approval, pushers[c.Commit]):
 			refusal = gateway.Problemf(http.StatusForbidden, "you pushed this change, so someone else must approve it")
 		default:
-			passes = append(passes, pass)
+			for _, commit := range c.Commits {
+				if !status.IsOwn(approval, pushers[commit]) {
+					passes = append(passes, pass.of(r, commit))
+				}
+			}
 		}
 	}
 	if len(passes) > 0 {

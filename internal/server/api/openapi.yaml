@@ -422,10 +422,10 @@ paths:
     parameters:
       - { $ref: "#/components/parameters/repo" }
       - { $ref: "#/components/parameters/branch" }
-      - { name: commit, in: path, required: true, description: The commit that was pushed, schema: { type: string } }
+      - { name: commit, in: path, required: true, description: The whole id of the commit that was pushed, schema: { type: string } }
     post:
       operationId: approveChange
-      summary: Approve every commit of a change that waits
+      summary: Approve every commit of a change that waits, but for those that you pushed
       requestBody:
         required: true
         content:
@@ -434,6 +434,7 @@ paths:
               type: object
               properties:
                 name: { type: string, description: The approval; by default each that you may give }
+                commits: { type: array, items: { type: string }, description: Those that you have seen; a change that has any other gets 409 }
                 description: { type: string }
       responses:
         "200": { $ref: "#/components/responses/Change" }
@@ -1238,6 +1239,7 @@ components:
       properties:
         commit: { type: string, description: What was pushed }
         ref: { type: string, description: Where that can be fetched while the change waits }
+        commits: { type: array, items: { type: string }, description: "All that a waiting change would bring, parents first" }
         branch: { type: string }
         subject: { type: string }
         pusher: { type: string }

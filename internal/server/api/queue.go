@@ -12,7 +12,9 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/service/browse"
 	"coppice.dev/coppice/internal/support/trace"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -27,6 +29,8 @@ type Change struct {
 	Ref     string    `json:"ref,omitempty"`
 	Branch  string    `json:"branch"`
 	Subject string    `json:"subject"`
+	// Commits are all that a waiting change would bring, parents first.
+	Commits []object.ID `json:"commits,omitempty"`
 	// Name is that of its -o change.
 	Name string `json:"name,omitempty"`
 	// Pusher is as in a LogEntry.
@@ -96,7 +100,7 @@ func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ..
 					"be compared; see whether the branch has its edit. It left the queue because %s", c.MayBeIn[0], c.Message)
 			}
 		case checks.Waiting:
-			d.Ref, d.Held = c.Ref, c.Held
+			d.Ref, d.Held, d.Commits = c.Ref, c.Held, c.Commits
 			for k, status := range slices.Concat(report.Tests, report.Approvals) {
 				d.Checks = append(d.Checks, ChangeCheck{status.Name, status.State, status.Commit, status.URL, status.By(), k >= len(report.Tests)})
 			}
@@ -134,15 +138,20 @@ func (s *server) listChanges(ctx context.Context, r request) (page Changes, _ er
 	return page, err
 }
 
-// pushedCommit takes a whole id on trust, since a change's outcome outlasts its commit.
+// pushedCommit takes a whole id on trust, since a change's outcome outlasts its commit. No ref changes what a short one means.
 func (s *server) pushedCommit(ctx context.Context, r request) (object.ID, error) {
 	name := r.http.PathValue("commit")
-	if _, isShort := r.Repo.ObjectFormat.ParseAbbreviation(name); isShort {
-		commit, err := s.commitNamed(ctx, r, name)
+	if short, isShort := r.Repo.ObjectFormat.ParseAbbreviation(name); isShort {
+		var commit objectdb.Root
+		objects := s.ObjectDB.NewReader(r.Repo)
+		err := objects.Replan(ctx, maxReadAttempts, func(ctx context.Context) (err error) {
+			commit, err = browse.Abbreviated(ctx, objects, short)
+			return err
+		}, nil)
 		if err == nil {
 			r.http.SetPathValue("commit", commit.ID.String()) // A wait asks many times.
 		}
-		return commit.ID, err
+		return commit.ID, explainRead(ifMissing(err, errNoCommit(name)))
 	}
 	id, err := object.ParseID(name)
 	if err != nil {

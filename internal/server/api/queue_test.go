@@ -117,3 +117,27 @@ func TestAnApprovalFromAnEarlierReleaseKeepsItsMeaningAndANewOneExcludesThePushe
 		t.Errorf("the approvals exclude the pusher: %v, want %v", excludes, want)
 	}
 }
+
+func TestAnApprovalIsOfTheCommitsThatWereSeen(t *testing.T) {
+	n := start(t, nil)
+	var policy Policy
+	n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+	policy.RuleFor(pushtest.Trunk).Require(cluster.Check{Name: "review", Approval: true})
+	n.want(200, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	seen := n.commit("refs/for/main", n.First, writing("a", "1")).Commit
+	short := seen.String()[:7]
+	lower := n.commit("refs/heads/"+short, n.First, writing("b", "1")).Commit
+	upper := n.commit("refs/heads/"+short, lower, writing("c", "1")).Commit
+	n.want(200, n.admin, "PUT", "/repos/demo/refs/for/main", Swap{New: upper}, nil)
+
+	var c Change
+	if n.call(n.admin, "GET", "/repos/demo/queue/"+short, nil, &c); c.Commit == upper {
+		t.Errorf("%s names the change of the branch with that name", short)
+	}
+	n.want(400, n.admin, "POST", "/repos/demo/queue/"+short+"/approvals", NewApproval{}, nil)
+	path := fmt.Sprint("/repos/demo/queue/", upper, "/approvals")
+	n.want(409, n.admin, "POST", path, NewApproval{Commits: []object.ID{upper}}, nil)
+	if n.want(200, n.admin, "POST", path, NewApproval{Commits: []object.ID{lower, upper}}, &c); !slices.Equal(c.Commits, []object.ID{lower, upper}) {
+		t.Errorf("the change is %+v", c)
+	}
+}

@@ -91,7 +91,7 @@ func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, co
 		if err := cmp.Or(tips[0].Err, tips[1].Err); err != nil || wasTrunks {
 			return err
 		}
-		verdict, err := checks.VerdictOn(ctx, s.ObjectDB.RefDB, r.Repo.ID, tips[1].ID, rule.Checks)
+		verdict, err := checks.VerdictOn(ctx, s.ObjectDB.RefDB, r.Repo.ID, tips[1].ID, rule.Tests())
 		passed := verdict.State == checks.Success && len(rule.Approvals()) == 0
 		if passed || err != nil {
 			return err

@@ -75,7 +75,7 @@ func rootNamed(ctx context.Context, r *objectdb.Reader, name string) (objectdb.R
 	}
 	record, err := Ref(ctx, r, meanings(r.Repo.Trunk, name)...)
 	if short, isShort := r.Repo.ObjectFormat.ParseAbbreviation(name); isShort && errors.Is(err, ErrNotFound) {
-		return abbreviated(ctx, r, short)
+		return Abbreviated(ctx, r, short)
 	}
 	if errors.Is(err, ErrNotFound) && wrongFormat != nil {
 		err = wrongFormat
@@ -86,8 +86,8 @@ func rootNamed(ctx context.Context, r *objectdb.Reader, name string) (objectdb.R
 	return r.TipRoot(ctx, record)
 }
 
-// abbreviated returns the only commit or tag whose id begins with some digits.
-func abbreviated(ctx context.Context, r *objectdb.Reader, short object.Abbreviation) (only objectdb.Root, _ error) {
+// Abbreviated returns the only commit or tag whose id begins with some digits.
+func Abbreviated(ctx context.Context, r *objectdb.Reader, short object.Abbreviation) (only objectdb.Root, _ error) {
 	ids, err := r.Expand(ctx, short)
 	for _, id := range ids {
 		switch root, err := Root(ctx, r, id); {

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // maxCheckedCommits bounds a change that waits for checks, since its record lists them (I7).
@@ -29,6 +30,8 @@ type admission struct {
 	sent, superseded string
 	// note tells the pusher what that try did to other versions of the change.
 	note string
+	// hasReplaced is set once it has dropped any of those.
+	hasReplaced bool
 }
 
 // admit puts a change in its branch's durable queue, with a candidate that tests it alone. It is safe to repeat.
@@ -50,21 +53,31 @@ func (l *Lander) admit(ctx context.Context, req push.Request, terms Terms, c *ch
 		default:
 			result = push.Result{Old: c.tip, New: c.tip, Queued: earlier.Ref}
 			err = a.second(ctx, c, earlier)
+			result.Note = a.note
 		}
 		return err
 	})
+	if err != nil && a.hasReplaced && !errors.Is(err, refstore.ErrUnknown) { // Any other answer would say that nothing has changed.
+		err = fmt.Errorf("%w: some old versions have been replaced: %s", refstore.ErrUnknown, err.Error())
+	}
 	result.Err = err
 	return result
 }
 
-// second has a waiting change outlast its credential, for another that has pushed it too.
+// second has a waiting change outlast its credential, for another that has pushed it too. It replaces that one's other versions.
 func (a *admission) second(ctx context.Context, c *change, waiting *checks.Change) error {
 	by := checks.Seconder{Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options, RestoredFrom: c.repo.RestoredFrom}
 	by.Cluster = a.config.Catalog.State().ID
-	if !waiting.Second(by) {
-		return nil
+	r := &revision{admission: a, repo: c.repo, pusher: c.pusher, record: waiting}
+	if err := r.survey(ctx); push.ReasonOf(err) == push.Policy {
+		r.outdated, r.others = nil, nil // Another's claim to a name does not keep the change from waiting on.
+	} else if err != nil {
+		return err
 	}
-	return a.queue.Save(ctx, waiting)
+	if waiting.Second(by) || len(r.outdated) > 0 {
+		return r.save(ctx, waiting)
+	}
+	return nil
 }
 
 // hasComeAndGone reports whether what the queue now has shows that the push was admitted, and its change has ended since.
@@ -105,7 +118,10 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 	if b.tried == nil {
 		return result, result.Err
 	}
-	r := a.newRevision(c, b.tried)
+	r, err := a.newRevision(ctx, c, b.tried)
+	if err != nil {
+		return push.Result{}, err
+	}
 	if result.Err != nil {
 		return result, r.explain(ctx, result.Err)
 	}

@@ -110,7 +110,7 @@ func (s *checkedSite) landUnsettled(tip object.ID) {
 	s.t.Helper()
 	s.report(s.change(tip).Candidate.Commit, "ci", checks.Success)
 	for i := 0; i < 5 && s.change(tip).Stage == checks.Waiting; i++ {
-		s.must((&tending{Lander: s.lander, queue: *s.queue(), listed: map[string]object.ID{}}).round(s.t.Context(), true))
+		s.must((&tending{Lander: s.lander, memory: &recollection{}, queue: *s.queue(), listed: map[string]object.ID{}}).round(s.t.Context(), true))
 	}
 	s.wantEnd(tip, checks.Landed, "")
 }

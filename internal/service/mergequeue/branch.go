@@ -83,6 +83,16 @@ func (v *branchView) landIfThere(ctx context.Context, c *checks.Change) (err err
 	return err
 }
 
+// has reports whether the branch has a commit, as itself or as a copy.
+func (v *branchView) has(ctx context.Context, id object.ID) (bool, error) {
+	now, err := v.now(ctx)
+	if err != nil {
+		return false, err
+	}
+	on, err := now.find(ctx, id, nil)
+	return on != nil, err
+}
+
 // now returns the branch's history, which is empty if there is no such branch.
 func (v *branchView) now(ctx context.Context) (*batch, error) {
 	if !v.Exists() {

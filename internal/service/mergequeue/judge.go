@@ -111,18 +111,29 @@ func (t *tending) servedSince(then time.Time) time.Duration {
 
 // readVerdicts goes by the rule as it is now, whatever it was when each change came.
 func (t *tending) readVerdicts(ctx context.Context, entries []*entry) {
-	rule := t.repo.RuleFor(t.queue.Branch)
+	rule, watches := t.repo.RuleFor(t.queue.Branch), map[run]watch{}
+	defer func() { t.memory.watches = watches }()
 	for i, report := range t.queue.Reports(ctx, rule, changesOf(entries)) {
 		e := entries[i]
 		e.tested, e.approved, e.unread = report.Tests.Verdict(), report.Approvals.Verdict(), cmp.Or(e.unread, report.Err())
+		if !e.IsTraced() && len(rule.Approvals()) > 0 && e.approved.State == checks.Success { // It may be a pusher's own.
+			e.approved.State = checks.Pending
+		}
 		if !e.isUnderTest() {
+			if e.Candidate != nil && e.Run != nil {
+				watches[runOf(e.Change)] = watch{waited: t.memory.watches[runOf(e.Change)].waited}
+			}
 			continue
 		}
 		e.changed = e.UpdateRun(t.repo, report.Tests) || e.changed
 		if isOldSquash(e.Change) && len(e.Commits) > 1 { // It is made again, so that it says what it keeps.
 			e.Candidate, e.changed = nil, true
 		}
-		if e.tested.State == checks.Pending && t.servedSince(e.Run.Since) > rule.Patience() {
+		if e.Candidate == nil || e.tested.State != checks.Pending {
+			continue
+		}
+		watched := t.memory.watches[runOf(e.Change)].after(rule.Patience())
+		if watches[runOf(e.Change)] = watched; min(watched.waited, t.servedSince(e.Run.Since)) > rule.Patience() {
 			e.tested.State, e.timedOut = checks.Failure, true
 		}
 	}

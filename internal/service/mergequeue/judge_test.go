@@ -239,16 +239,60 @@ func TestACheckHasItsWholeTimeWheneverItIsAskedForAgain(t *testing.T) {
 			}
 			s.settle()
 			at := func(d time.Duration, do func()) { clock.Suppose(d, d, func() { do(); s.settle() }) }
+			s.tendThrough(0, 50*time.Minute)
 			at(3*time.Hour, func() { c.ask(s, tip) })
+			s.tendThrough(3*time.Hour, 3*time.Hour+50*time.Minute)
 			at(3*time.Hour+50*time.Minute, func() {
 				for range 20 { // These neither put off the time-out, nor bring it on by pushing out the first.
 					s.report(tip, "ci", checks.Pending)
 				}
 			})
 			s.wantEnd(tip, checks.Waiting, "")
-			at(4*time.Hour+10*time.Minute, func() {})
+			s.tendThrough(3*time.Hour+55*time.Minute, 4*time.Hour+10*time.Minute)
 			s.wantEnd(tip, checks.Dropped, checks.TimedOut)
 		})
+	}
+}
+
+func TestNoOutageTimesACheckOut(t *testing.T) {
+	for name, wake := range map[string]func(*checkedSite){
+		"a pause":   func(*checkedSite) {},
+		"a restart": func(s *checkedSite) { s.lander = s.through(s.Refs) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCheckedSite(t)
+			tip := s.propose(files{"b": "b"})
+			s.settle()
+			wake(s)
+			s.tendThrough(5*time.Hour, 5*time.Hour+50*time.Minute)
+			s.wantEnd(tip, checks.Waiting, "")
+			s.tendThrough(5*time.Hour+55*time.Minute, 6*time.Hour+10*time.Minute)
+			s.wantEnd(tip, checks.Dropped, checks.TimedOut)
+		})
+	}
+}
+
+func TestAPlainPushDoesNotLandOnAPassThatWasTakenBack(t *testing.T) {
+	for _, state := range []checks.State{checks.Failure, checks.Success} {
+		s := newCheckedSite(t)
+		tip, isReported := s.git.Commit(files{"b": "b"}, s.first), false
+		s.report(tip, "ci", checks.Success)
+		paused := s.Gateway(meddled{s.Refs, func(txn refstore.Txn, apply func() (refstore.Version, error)) (refstore.Version, error) {
+			if txn.Steps[0].Key.Kind == refstore.KindRef && !isReported {
+				isReported = true
+				s.report(tip, "ci", state)
+				if state == checks.Success {
+					s.settle() // It closes the queue, which only costs the push another try.
+				}
+			}
+			return apply()
+		}}, s.Packs)
+		req := s.Request(pushtest.Trunk, s.first, tip, s.git.Pack(tip, s.first))
+		req.Recheck = s.Reach
+		err := paused.Pusher.Push(t.Context(), req)[0].Err
+		if moved := s.Record(pushtest.Trunk).Tip == tip; moved != (state == checks.Success) || moved != (err == nil) {
+			t.Errorf("after a %s, trunk has moved: %t, with %v", state, moved, err)
+		}
 	}
 }
 

@@ -25,9 +25,10 @@
 // A branch that requires checks has a durable queue instead, which merges in the same way.
 //
 //	admit.go      store a change
-//	revise.go     have it replace its earlier versions
+//	revise.go     have it replace its earlier versions, which names.go finds
 //	schedule.go   decide what to test, land and drop
 //	tend.go       read a queue, and do as was decided
+//	catchup.go    complete the records that earlier releases have saved
 //	judge.go      end the changes that may wait no longer
 //	beneath.go    find which changes land beneath another
 //	overlooked.go the same, for the squashes of earlier releases
@@ -57,6 +58,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -131,6 +133,10 @@ type Lander struct {
 	queues   queues
 	backlogs backlogs
 	patches  *patchCache
+	// recollections holds that of each checked queue which this node runs, by its branch's refstore.Key.
+	recollections sync.Map
+	// namesByRef holds the names of waiting changes whose records lack them, by the refs that keep those changes.
+	namesByRef *otter.Cache[keptRef, checks.Versions]
 	// queueFailures holds when each node's queue last failed a change, by cluster.NodeID. The node may be Healthy.
 	queueFailures sync.Map
 	// wasteful holds when each credential last had a costly change refused in a queue.
@@ -148,6 +154,7 @@ func New(config Config) *Lander {
 	l.queues.byRef, l.queues.byCredential = map[refstore.Key]*queue{}, map[string]load{}
 	l.turns.byRef = map[refstore.Key]*turn{}
 	l.wasteful = otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxQueuedChanges})
+	l.namesByRef = otter.Must(&otter.Options[keptRef, checks.Versions]{MaximumSize: namesCached})
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)
 		config.Server.Handle(methodMoving, l.serveMoving)

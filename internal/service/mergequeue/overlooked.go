@@ -23,8 +23,16 @@ const compareWithin = roundWithin / 10
 
 func isOldSquash(c *checks.Change) bool { return Style(c.Style) == Squash && !c.Compared }
 
-// FindOverlooked ends those changes of a queue, or leaves that to its next round. It is for migrations, and is safe to repeat.
+// FindOverlooked ends those changes of a queue, or leaves that to its next round. It is safe to repeat. Rounds
+// repeat it for as long as the queue MayOverlook.
 func (l *Lander) FindOverlooked(ctx context.Context, repo *cluster.Repo, q *checks.Queue) error {
+	if err := l.searchOldSquashes(ctx, repo, q); err != nil {
+		return err
+	}
+	return q.SetMayOverlook(ctx, false)
+}
+
+func (l *Lander) searchOldSquashes(ctx context.Context, repo *cluster.Repo, q *checks.Queue) error {
 	queued, err := q.Read(ctx)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package mergequeue
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"coppice.dev/coppice/internal/repo/checks"
@@ -10,7 +9,7 @@ import (
 )
 
 // A change that has passed alone, and lacks only an approval, is in review. That may take days, so it gives up its place in the
-// queue for one of a larger number, and a round judges only a sample of such changes. To be left out is safe: a change lands
+// queue for one of a larger number, and rounds judge such changes in turn. To be left out is safe: a change lands
 // only in a round that has judged it. See journal/approvals.md.
 
 // These are for one branch (I7). crowdedReviews is to the changes in review as crowdedChanges is to the others.
@@ -24,8 +23,17 @@ func (t *tending) toJudge(all []*checks.Change) []*checks.Change {
 	mayRest := func(c *checks.Change) bool {
 		return c.Stage == checks.Waiting && c.InReview && len(t.queue.DiscardsSince(c)) == 0
 	}
-	resting := countOf(all, mayRest)
-	return slices.DeleteFunc(slices.Clone(all), func(c *checks.Change) bool { return mayRest(c) && rand.N(resting) >= reviewsPerRound })
+	resting := only(all, mayRest)
+	if len(resting) <= reviewsPerRound {
+		return all
+	}
+	next := max(slices.IndexFunc(resting, func(c *checks.Change) bool { return c.Cursor() > t.memory.reviewed }), 0)
+	isDue := map[*checks.Change]bool{}
+	for i := range reviewsPerRound {
+		due := resting[(next+i)%len(resting)]
+		isDue[due], t.memory.reviewed = true, due.Cursor()
+	}
+	return only(all, func(c *checks.Change) bool { return isDue[c] || !mayRest(c) })
 }
 
 // noteReview follows the reading of the entry's verdicts.
@@ -51,4 +59,8 @@ func countOf(changes []*checks.Change, matches func(*checks.Change) bool) (count
 		}
 	}
 	return count
+}
+
+func only(changes []*checks.Change, wanted func(*checks.Change) bool) []*checks.Change {
+	return slices.DeleteFunc(slices.Clone(changes), func(c *checks.Change) bool { return !wanted(c) })
 }

@@ -102,3 +102,37 @@ func TestNoChangeIsLeftOutOfTheRoundAfterAForcePush(t *testing.T) {
 	s.settle()
 	s.wantEnd(onTop, checks.Dropped, checks.Conflict)
 }
+
+func TestEveryChangeInReviewIsJudgedInItsTurn(t *testing.T) {
+	s := newReviewedSite(t)
+	var waiting []object.ID
+	for i := range 8 {
+		waiting = append(waiting, s.toReview(s.git.Commit(files{fmt.Sprint("f", i): "x"}, s.first)))
+	}
+	setBound(t, &reviewsPerRound, 1)
+	all, err := s.queue().Read(t.Context())
+	s.must(err)
+	rounds, judged := &tending{memory: &recollection{}}, map[object.ID]bool{}
+	for range waiting {
+		for _, c := range rounds.toJudge(all) {
+			judged[c.Commit] = true
+		}
+	}
+	if len(judged) != len(waiting) {
+		t.Errorf("%d rounds have judged %d changes", len(waiting), len(judged))
+	}
+}
+
+func TestAVetoOfRelease4IsLiftedByAnyHolderOfItsTrust(t *testing.T) {
+	for subject, want := range map[string]checks.State{"": checks.Success, "bob": checks.Failure} {
+		s, review := newReviewedSite(t), []cluster.Check{{Name: "review", Approval: true, Reporters: []cluster.Pattern{"eng"}}}
+		for _, status := range []checks.Status{{State: checks.Failure, Subject: subject}, {State: checks.Success, Subject: "ann"}} {
+			status.Commit, status.Name, status.Reporter = s.first, "review", "eng"
+			_, err := checks.Report(t.Context(), s.Store.RefDB, s.Repo, status, nil)
+			s.must(err)
+		}
+		if got, err := checks.VerdictOn(t.Context(), s.Store.RefDB, s.Repo.ID, s.first, review); got.State != want {
+			t.Errorf("after a veto by %q, the verdict is %s: %v", subject, got.State, err)
+		}
+	}
+}

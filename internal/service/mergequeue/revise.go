@@ -1,17 +1,17 @@
 package mergequeue
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -29,80 +29,15 @@ import (
 // maxTold bounds the changes that a pusher is told of, and maxReplacements the tries while the queue is written by others.
 const maxTold, maxReplacements = 8, 32
 
-// names returns what a commit calls itself.
-func (c commit) names() (names []string) {
-	if _, rest, found := strings.Cut(c.headers, "\nchange-id "); found {
-		id, _, _ := strings.Cut(rest, "\n")
-		names = append(names, id)
-	}
-	message := strings.TrimSpace(strings.ReplaceAll(c.message, "\r\n", "\n"))
-	if last := strings.LastIndex(message, "\n\n"); last >= 0 { // Trailers are in the last paragraph, which is not the subject.
-		for _, trailer := range slices.Backward(strings.Split(message[last:], "\n")) {
-			if key, id, _ := strings.Cut(trailer, ":"); strings.EqualFold(key, "Change-Id") {
-				names = append(names, strings.TrimSpace(id))
-				break
-			}
-		}
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
-}
-
-// versionsOf gives each name to the last of some commits that has it.
-func versionsOf(commits []commit) checks.Versions {
-	versions := checks.Versions{}
-	for _, c := range commits {
-		for _, name := range c.names() {
-			versions[checks.NameKey(name)] = c.id
-		}
-	}
-	return versions
-}
-
-// NameWaiting finds the names of the changes that an earlier release has queued. It is for migrations, and is safe to repeat.
-func (l *Lander) NameWaiting(ctx context.Context, repo *cluster.Repo, q *checks.Queue) error {
-	changes, err := q.Read(ctx)
-	changes = slices.DeleteFunc(changes, func(c *checks.Change) bool { return c.Stage != checks.Waiting || c.Compared || c.Versions != nil })
-	if len(changes) == 0 {
-		return err
-	}
-	branch, err := l.viewBranch(ctx, repo, q)
-	if err != nil {
-		return err
-	}
-	var failures error
-	for _, c := range changes {
-		commits, err := branch.commitsOf(ctx, c)
-		if c.Versions = versionsOf(commits); len(c.Versions) > 0 {
-			err = q.Admit(ctx, c)
-		}
-		if !errors.Is(err, refdb.ErrNoLine) { // A round drops a change whose ref is gone.
-			failures = errors.Join(failures, err)
-		}
-	}
-	return failures
-}
-
-func (v *branchView) commitsOf(ctx context.Context, c *checks.Change) ([]commit, error) {
-	kept, err := v.openKept(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	defer kept.close()
-	commits := make([]commit, len(c.Commits))
-	for i, id := range c.Commits {
-		if commits[i], err = kept.commit(ctx, id); err != nil {
-			return nil, err
-		}
-	}
-	return commits, nil
-}
-
 // revision is a push, and what it means for the other versions of its commits.
 type revision struct {
 	*admission
 	repo   *cluster.Repo
+	pusher string
+	// merged is nil if the push only seconds the record.
 	merged *landing
 	record *checks.Change
+	traced checks.Traced
 
 	// The rest is what the last survey found. outdated are the changes to replace, and others are those that the pusher may not.
 	outdated, others []*checks.Change
@@ -110,13 +45,19 @@ type revision struct {
 	overtaken bool
 }
 
-func (a *admission) newRevision(c *change, merged *landing) *revision {
-	r := &revision{admission: a, repo: c.repo, merged: merged, record: c.record(merged)}
-	r.record.Name, r.record.Versions = a.terms.Name, versionsOf(merged.todo)
-	if isNew := len(merged.todo) > 0; isNew && a.terms.Name != "" {
-		r.record.Versions[checks.NameKey(a.terms.Name)] = c.tip
+// newRevision gives each commit the name and the pushers that it has had in the queue.
+func (a *admission) newRevision(ctx context.Context, c *change, merged *landing) (r *revision, err error) {
+	r = &revision{admission: a, repo: c.repo, pusher: c.pusher, merged: merged, record: c.record(merged)}
+	if len(merged.todo) > maxCheckedCommits {
+		return r, nil // It is about to be refused.
 	}
-	return r
+	if r.traced, err = a.queue.Trace(ctx, r.record); err != nil {
+		return nil, err
+	}
+	r.record.Name = cmp.Or(a.terms.Name, r.traced.Names[c.tip])
+	r.traced.Names[c.tip] = r.record.Name
+	r.record.Versions, r.record.Named = versionsOf(merged.todo, r.traced.Names), true
+	return r, nil
 }
 
 // explain returns why a change could not be merged, which may be that its earlier version has landed.
@@ -134,7 +75,10 @@ func (r *revision) arrive(ctx context.Context) error {
 	if err := r.queue.Admit(ctx, r.record); err != nil {
 		return err
 	}
-	return r.leaveIfRefused(ctx, r.survey(ctx))
+	if err := r.leaveIfRefused(ctx, r.survey(ctx)); err != nil {
+		return err
+	}
+	return r.queue.Remember(ctx, r.traced)
 }
 
 func (r *revision) leaveIfRefused(ctx context.Context, err error) error {
@@ -169,17 +113,22 @@ func (r *revision) replace(ctx context.Context) (err error) {
 // save drops the outdated changes. If they are too many for one transaction, the push's own record comes last.
 func (r *revision) save(ctx context.Context, own ...*checks.Change) error {
 	for _, c := range r.outdated {
-		c.Drop(checks.Replaced, "%s pushed %s, which has a new version of it or of a commit beneath it", r.record.Pusher, r.record.Commit)
-		c.ReplacedBy = r.record.Commit
+		dropReplaced(c, r.pusher, r.record.Commit)
 	}
 	r.note = r.describe()
 	err := r.queue.Save(ctx, slices.Concat(r.outdated, own)...)
-	if err == nil {
-		for _, c := range r.outdated {
+	for _, c := range r.outdated {
+		if c.HasLeft() {
+			r.hasReplaced = true
 			observeChecked(c)
 		}
 	}
 	return err
+}
+
+func dropReplaced(c *checks.Change, pusher string, by object.ID) {
+	c.Drop(checks.Replaced, "%s pushed %s, which has a new version of it or of a commit beneath it", pusher, by)
+	c.ReplacedBy = by
 }
 
 // survey finds the other versions of the push's commits. It refuses the push if that may not, or can no longer, take their place.
@@ -189,7 +138,7 @@ func (r *revision) survey(ctx context.Context) error {
 	if len(pushed) == 0 {
 		return nil
 	}
-	sharing, err := r.queue.Sharing(ctx, pushed)
+	sharing, err := r.readSharing(ctx)
 	if err != nil {
 		return err
 	}
@@ -204,10 +153,56 @@ func (r *revision) survey(ctx context.Context) error {
 		return err
 	}
 	s := versionSurvey{revision: r, branch: branch, landed: map[object.ID]bool{}}
-	if _, err := s.outdatedNames(ctx, lastLanded); err != nil {
-		return err
+	for _, name := range slices.Sorted(maps.Keys(lastLanded)) {
+		if lastLanded[name] != pushed[name] {
+			if _, err := s.hasLanded(ctx, lastLanded[name]); err != nil {
+				return err
+			}
+		}
 	}
 	return s.sort(ctx, sharing)
+}
+
+// nameWithin is how long a push may spend on the names of its pusher's changes that rounds have yet to name.
+const nameWithin = 15 * time.Second
+
+var errUnnamed = &push.Refusal{Reason: push.Busy, Message: "the queue has yet to find which of your waiting changes this one " +
+	"replaces, since an earlier release queued them; try again shortly"}
+
+// readSharing returns the changes that have a version of any of the push's commits, whether or not their records say so.
+func (r *revision) readSharing(ctx context.Context) ([]*checks.Change, error) {
+	isUnnamed := func(c *checks.Change) bool {
+		return c.Stage == checks.Waiting && !c.Named && len(c.Versions) == 0 && c.MayWithdraw(r.terms.Who)
+	}
+	sharing, err := r.queue.Sharing(ctx, r.record.Versions, isUnnamed)
+	if err != nil {
+		return nil, err
+	}
+	// A change does not know the name that one of its commits was given after it came.
+	name, old := checks.NameKey(r.record.Name), map[object.ID]bool{}
+	for _, c := range sharing {
+		if r.record.Name != "" && outdates(r.record, c, name) {
+			old[c.Versions[name]] = true
+		}
+	}
+	placeOfOld := func(c *checks.Change) int { return slices.IndexFunc(c.Commits, func(id object.ID) bool { return old[id] }) }
+	if len(old) > 0 {
+		sharing, err = r.queue.Sharing(ctx, r.record.Versions, func(c *checks.Change) bool { return isUnnamed(c) || placeOfOld(c) >= 0 })
+		if err != nil {
+			return nil, err
+		}
+	}
+	naming, cancel := context.WithTimeout(ctx, nameWithin)
+	defer cancel()
+	if r.name(naming, r.repo, only(sharing, isUnnamed)) != nil {
+		return nil, cmp.Or[error](ctx.Err(), errUnnamed)
+	}
+	for _, c := range sharing {
+		if i := placeOfOld(c); i >= 0 {
+			c.AddVersion(name, c.Commits[i])
+		}
+	}
+	return sharing, nil
 }
 
 // versionSurvey goes by one reading of the queue, and then of its branch.
@@ -222,7 +217,7 @@ type versionSurvey struct {
 func (s *versionSurvey) sort(ctx context.Context, sharing []*checks.Change) error {
 	own, claimed := map[string]bool{}, map[string]*checks.Change{}
 	for _, c := range sharing {
-		names, err := s.outdatedNames(ctx, c.Versions)
+		names, err := s.outdatedNames(ctx, c)
 		if err != nil {
 			return err
 		}
@@ -245,21 +240,29 @@ func (s *versionSurvey) sort(ctx context.Context, sharing []*checks.Change) erro
 	// To build on a commit claims nothing, and no claim keeps anyone from revising what they have waiting.
 	for name, c := range claimed {
 		if !own[name] {
-			return &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf("%s has the name of %s, which %s has waiting, and only they or "+
-				"an administrator may replace that; build on it, or change your Change-Id or -o change", s.record.Versions[name], c.Commit, c.Pusher)}
+			return s.refuseClaimed(s.record.Versions[name], c)
 		}
 	}
 	return s.refuseStaleBase(ctx, own)
 }
 
-// outdatedNames returns the names under which some versions differ from the push's, and have yet to land.
-func (s *versionSurvey) outdatedNames(ctx context.Context, versions checks.Versions) (names []string, _ error) {
-	for _, name := range slices.Sorted(maps.Keys(versions)) {
-		earlier := versions[name]
-		if pushed, shared := s.record.Versions[name]; !shared || pushed == earlier {
+// refuseClaimed does not advise a new name to a pusher who may well be revising their own work, under a token that has been renewed.
+func (s *versionSurvey) refuseClaimed(pushed object.ID, c *checks.Change) error {
+	advice := fmt.Sprintf("%s has waiting, and only they or an administrator may replace that; build on it, or change your Change-Id or -o change", c.Pusher)
+	if c.Credential.ID == s.terms.Who.ID && s.terms.Who.Minted != "" {
+		advice = fmt.Sprintf("another token of %s has waiting; have the token that minted it, or an administrator, withdraw that or push this, "+
+			"since under a new name the old version would still land", c.Pusher)
+	}
+	return &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf("%s has the name of %s, which %s", pushed, c.Commit, advice)}
+}
+
+// outdatedNames returns the names under which the push outdates a change's versions, where those have yet to land.
+func (s *versionSurvey) outdatedNames(ctx context.Context, c *checks.Change) (names []string, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(c.Versions)) {
+		if !outdates(s.record, c, name) {
 			continue
 		}
-		landed, err := s.hasLanded(ctx, earlier)
+		landed, err := s.hasLanded(ctx, c.Versions[name])
 		if err != nil {
 			return nil, err
 		}
@@ -280,8 +283,8 @@ func (s *versionSurvey) hasLanded(ctx context.Context, earlier object.ID) (bool,
 		return false, err
 	}
 	on, err := now.find(ctx, earlier, nil)
-	if s.landed[earlier] = on != nil; on == nil {
-		return false, err
+	if s.landed[earlier] = on != nil; on == nil || s.merged == nil {
+		return on != nil, err
 	}
 	isBeneath := slices.ContainsFunc(s.merged.sent, func(c commit) bool { return c.id == earlier })
 	if knewOfIt, err := s.merged.builtOn(ctx, on.id); isBeneath || knewOfIt || err != nil {

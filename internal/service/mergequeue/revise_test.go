@@ -50,11 +50,11 @@ func wantRefusal(t *testing.T, result push.Result, words string) {
 	}
 }
 
-func TestACommitIsNamedByItsHeaderAndItsLastTrailer(t *testing.T) {
+func TestACommitIsNamedByItsHeaderAndItsTrailers(t *testing.T) {
 	for text, want := range map[string]string{
 		"tree x\n\nSubject\n\nChange-Id: I1\n":                          "I1",
 		"tree x\n\nSubject\r\n\r\nchange-id:I1\r\nAcked-by: b\r\n\r\n":  "I1",
-		"tree x\n\nSubject\n\nChange-Id: I1\nChange-Id: I2\n":           "I2",
+		"tree x\n\nSubject\n\nChange-Id: I1\nChange-Id: I2\n":           "I1 I2",
 		"tree x\nchange-id zyx\ngpgsig a\n\nSubject\n\nChange-Id: I1\n": "zyx I1",
 		"tree x\nchange-id zyx\n\n":                                     "zyx",
 		"tree x\nmergetag a\n change-id zyx\n\nSubject\n":               "",
@@ -264,15 +264,4 @@ func TestAFullQueueTakesANewVersion(t *testing.T) {
 	s.must(s.revise(fixed).Err)
 	wantRefusal(t, s.revise(s.version("I2", files{"b": "b"}, s.first)), errQueueFull.Message)
 	s.wantWaiting(fixed)
-}
-
-func TestAChangeThatAnEarlierReleaseQueuedCanBeReplaced(t *testing.T) {
-	s := newCheckedSite(t)
-	old := s.change(s.enqueue(s.version("I1", files{"bug": "x"}, s.first), Rebase))
-	old.Versions, old.Compared = nil, false
-	s.must(s.queue().Admit(t.Context(), old))
-	s.must(s.lander.NameWaiting(t.Context(), s.Repo, s.queue()))
-	s.must(s.revise(s.version("I1", files{"fix": "x"}, s.first)).Err)
-	s.drain()
-	s.want(2, files{"a": "a", "fix": "x"})
 }

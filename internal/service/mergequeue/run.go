@@ -80,6 +80,7 @@ func mayHaveQueues(state *cluster.State, shard cluster.ShardID) bool {
 // runQueue does rounds until the queue is empty, or its slot has moved to another shard.
 func (l *Lander) runQueue(ctx context.Context, branch refstore.Key, turns chan struct{}) {
 	defer l.backlogs.forget(refstore.Key{Repo: branch.Repo, Name: branch.Name})
+	defer l.recollections.Delete(refstore.Key{Repo: branch.Repo, Name: branch.Name})
 	shardNow := func() cluster.ShardID { return l.config.Catalog.State().Owners[branch.Slot()] }
 	for shard, rest := shardNow(), time.Duration(0); wait.For(ctx, rest) && shardNow() == shard; {
 		acted, err := l.tendInTurn(ctx, branch, turns)

@@ -30,6 +30,9 @@ type tending struct {
 	// listed are the queue's refs, as of before its records were read. unlisted says why it may have more.
 	listed   map[string]object.ID
 	unlisted error
+	memory   *recollection
+	// putOff says what the round has left for a later one.
+	putOff error
 	// unread are the changes that sit the round out.
 	unread []*entry
 	// acted is set once the round has changed anything, and landed once it has moved the branch.
@@ -42,11 +45,13 @@ var errClosed = errors.New("the queue is closed")
 // tend lands what it can and then makes candidates, and reports whether that changed anything. A landing ends its round, and
 // is followed by one that lands nothing. So neither landings nor merges can starve the other.
 func (l *Lander) tend(ctx context.Context, repo cluster.RepoID, branch string) (acted bool, err error) {
+	memory, putBack := l.recall(refstore.Key{Repo: repo, Name: branch})
+	defer putBack()
 	for _, mayLand := range []bool{true, false} {
-		t := &tending{Lander: l, listed: map[string]object.ID{}}
+		t := &tending{Lander: l, memory: memory, listed: map[string]object.ID{}}
 		t.queue = checks.Queue{DB: l.config.Store.RefDB, Repo: repo, Branch: branch, Permit: t.permit}
 		err = t.round(ctx, mayLand)
-		err = errors.Join(err, t.unlisted)
+		err = errors.Join(err, t.unlisted, t.putOff)
 		if len(t.unread) > 0 {
 			err = errors.Join(err, t.unread[0].unread)
 		}
@@ -63,16 +68,25 @@ func (t *tending) round(ctx context.Context, mayLand bool) error {
 	switch {
 	case err != nil:
 		return err
-	case len(changes)+len(t.listed) == 0 && t.unlisted == nil:
+	case t.searchSquashes(ctx):
+		return nil
+	case len(changes)+len(t.listed) == 0 && t.unlisted == nil && !t.queue.MayOverlook():
 		return errors.Join(errClosed, t.queue.Close(ctx)) // If the head stays, the queue is found again.
 	case !t.queue.IsOpen():
 		t.acted = true
 		return t.queue.Open(ctx)
 	}
+	if err := t.catchUp(ctx, changes); err != nil {
+		return err
+	}
 	branch, err := t.viewBranch(ctx, t.repo, &t.queue)
+	if err == nil {
+		err = t.dropOutdated(ctx, branch, changes)
+	}
 	if err != nil {
 		return err
 	}
+	changes = slices.DeleteFunc(changes, (*checks.Change).HasLeft)
 	if err := t.dropDiscardedCandidates(ctx, branch, changes); err != nil {
 		return err
 	}

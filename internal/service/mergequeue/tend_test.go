@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -106,6 +107,13 @@ func (s *checkedSite) settle() (closed bool) {
 	}
 	s.t.Fatal("the queue never comes to rest")
 	return false
+}
+
+// tendThrough does rounds every few minutes, from one time to another after now.
+func (s *checkedSite) tendThrough(from, to time.Duration) {
+	for d := from; d <= to; d += 5 * time.Minute {
+		clock.Suppose(d, d, func() { s.settle() })
+	}
 }
 
 func (s *checkedSite) report(commit object.ID, name string, state checks.State) {
@@ -329,8 +337,9 @@ func TestAChangeThatFlakedIsTestedAsANewCommit(t *testing.T) {
 func TestATimeOutDropsThatChangeAlone(t *testing.T) {
 	s := newCheckedSite(t)
 	slow, quick := s.propose(files{"b": "b"}), s.propose(files{"c": "c"})
+	s.tendThrough(0, cluster.DefaultCheckTimeout-5*time.Minute)
 	s.report(quick, "ci", checks.Success)
-	clock.Suppose(2*cluster.DefaultCheckTimeout, 2*cluster.DefaultCheckTimeout, func() { s.settle() })
+	s.tendThrough(2*cluster.DefaultCheckTimeout, 2*cluster.DefaultCheckTimeout)
 	s.wantEnd(slow, checks.Dropped, checks.TimedOut)
 	s.wantEnd(quick, checks.Landed, "")
 }
@@ -338,7 +347,7 @@ func TestATimeOutDropsThatChangeAlone(t *testing.T) {
 func TestAChangeThatTimedOutIsTestedAsANewCommit(t *testing.T) {
 	s := newCheckedSite(t)
 	tip := s.propose(files{"b": "b"})
-	clock.Suppose(2*cluster.DefaultCheckTimeout, 2*cluster.DefaultCheckTimeout, func() { s.settle() })
+	s.tendThrough(0, 2*cluster.DefaultCheckTimeout)
 	if again := s.change(s.enqueue(tip, Rebase)); again.Candidate.Commit == tip {
 		t.Error("CI is given a commit that it has seen")
 	}

@@ -23,16 +23,26 @@ const fewDisputed, sparingShare = 32, 8
 //	   └─── L ── U
 //	        └─── D         D undoes L. Seen from the fork the two cancel, so a merge would keep what S has of L.
 //
-// L cannot be the base instead, since U may have undone any part of it.
+// L cannot be the base instead, since U may have undone any part of it. If D deletes a file that L added, no tree shows whether
+// that is lost, since the branch may have renamed the file.
 func (l *landing) checkNoUndoLost(ctx context.Context, merged object.ID) error {
+	isDeleted := map[object.ID]bool{}
 	isDisputed := func(pushed commit) (bool, error) {
 		parent, err := l.commit(ctx, pushed.firstParent())
 		if err != nil || pushed.isMerge() {
 			return false, err
 		}
+		if isDeleted[pushed.id], err = merge.Deletes(ctx, l, parent.Tree, pushed.Tree, l.last().Tree); isDeleted[pushed.id] || err != nil {
+			return true, err
+		}
 		return merge.Disputed(ctx, l, parent.Tree, pushed.Tree, l.last().Tree, merged)
 	}
-	losesUndo := func(pushed commit) (bool, error) { return l.losesUndo(ctx, pushed, merged) }
+	losesUndo := func(pushed commit) (bool, error) {
+		if isDeleted[pushed.id] {
+			return true, nil
+		}
+		return l.losesUndo(ctx, pushed, merged)
+	}
 
 	suspects, err := keepIf(l.todo[:len(l.todo)-1], isDisputed)
 	if err == nil && len(suspects) <= fewDisputed {

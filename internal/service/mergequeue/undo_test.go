@@ -5,10 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
 func wantUndoRefused(t *testing.T, err error) {
@@ -81,23 +79,16 @@ func TestAnUndoOfAPartOfASquashThatListsNoneIsNotLost(t *testing.T) {
 	wantUndoRefused(t, s.offer(s.lander, undo, Squash).Err)
 }
 
-// The addition and its undo cancel, and no path of the change is on the branch, so nothing shows that the file is the same.
-func TestAFileThatWasRenamedAfterASquashOutlastsItsUndoAsWithGit(t *testing.T) {
+// The addition and its undo cancel, and no path of the change is on the branch, so Git's merge would keep the file.
+func TestADeletionIsNotLostThoughItsFileWasRenamedAfterASquash(t *testing.T) {
 	for _, style := range []Style{Squash, Merge} {
-		s, stock := newSite(t, files{"a": "a"}), gittest.New(t)
-		lower := s.git.Commit(files{"secret": "x"}, s.first)
-		upper := s.git.Commit(files{"b": "b"}, lower)
-		s.land(upper, Squash)
-		s.land(s.git.Commit(files{"secret": "", "renamed": "x"}, upper), Rebase)
-		undo := s.git.Commit(files{"secret": "", "c": "c"}, lower)
-		s.land(undo, style)
-		s.want(4, files{"a": "a", "b": "b", "renamed": "x", "c": "c"})
-
-		squash := s.git.Commit(files{"secret": "x", "b": "b"}, s.first)
-		branch := s.git.Commit(files{"secret": "", "renamed": "x"}, squash)
-		stock.Pipe(s.git.PackOf(s.git.Reachable(branch, undo)...), "index-pack", "--stdin")
-		if got, want := s.logOf(pushtest.Trunk)[0].Tree.String(), stockLanding(stock, style, branch.String(), undo.String()); got != want {
-			t.Errorf("style %d lands the tree %s, and Git makes %q", style, got, want)
+		for _, edit := range []files{{"b": "b"}, {"b": "b", "notes": ""}} {
+			s := newSite(t, files{"a": "a"})
+			lower := s.git.Commit(files{"d/secret": "x", "notes": "n"}, s.first)
+			upper := s.git.Commit(edit, lower)
+			s.land(upper, Squash)
+			s.land(s.git.Commit(files{"d/secret": "", "renamed": "x"}, upper), Rebase)
+			wantUndoRefused(t, s.try(s.git.Commit(files{"d/secret": "", "c": "c"}, lower), style).Err)
 		}
 	}
 }

@@ -1,13 +1,16 @@
 package push
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // requireChecks refuses to move a branch to a commit that has not passed the checks which its rule requires. Every way of
@@ -29,7 +32,7 @@ func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update)
 	} else if len(rule.Approvals()) > 0 && exists {
 		return refuse(Policy, "this branch needs each commit to be approved, so it moves only through the merge queue: %s", advice)
 	}
-	verdict, err := checks.VerdictOn(ctx, p.store.RefDB, repo.ID, u.New, required)
+	verdict, err := checks.VerdictOn(ctx, p.store.RefDB, repo.ID, u.New, required, checks.PusherOf(p.Pusher, p.User))
 	if err != nil || verdict.State == checks.Success {
 		return err
 	}
@@ -50,22 +53,39 @@ func (p *push) isAbsent(ctx context.Context, u *update) bool {
 	return err == nil && !record.Exists()
 }
 
-// tellQueue has a swap that takes commits off a branch say so to the branch's queue, whose changes may have those commits.
+// restsOnStatuses reports whether an update that is no landing needs a pass, which might be taken back.
+func (p *push) restsOnStatuses(repo *cluster.Repo, u *update) bool {
+	return p.Recheck != nil && !p.ByQueue && !u.New.IsZero() && len(repo.RuleFor(u.Ref).Checks) > 0
+}
+
+// tellQueue joins a swap to the head of its branch's queue. One that takes commits off the branch says so there, since changes may
+// have those commits. One that rests on statuses expects the head as it was before they were read, as a landing does.
 //
 // A branch that requires no checks has a queue only just after a change of its rule. So a first attempt supposes that it has none.
 func (p *push) tellQueue(ctx context.Context, change *refdb.Update, u *update) error {
+	repo := cmp.Or(u.rules, p.Repo)
 	discards := u.current.Exists() && (change.Forced || u.New.IsZero())
-	if !discards || !strings.HasPrefix(u.Ref, headsPrefix) {
+	u.expectsHead = p.restsOnStatuses(repo, u)
+	if !discards && !u.expectsHead || !strings.HasPrefix(u.Ref, headsPrefix) {
 		return nil
 	}
 	q := checks.Queue{DB: p.store.RefDB, Repo: p.Repo.ID, Branch: u.Ref}
-	step, checked := q.StaysClosed(), len(p.Repo.RuleFor(u.Ref).Checks) > 0
+	checked := len(repo.RuleFor(u.Ref).Checks) > 0
 	if checked || u.retried {
 		if err := q.ReadHead(ctx); err != nil {
 			return err
 		}
 	}
-	if checked || q.IsOpen() {
+	if u.expectsHead && !q.IsOpen() { // A report writes no head that is absent.
+		q.Permit = p.Permit
+		if err := q.Open(ctx); checks.IsConflict(err) || errors.Is(err, refstore.ErrUnknown) {
+			return refdb.ErrMoved // The ref has not been written.
+		} else if err != nil {
+			return err
+		}
+	}
+	step := q.Expecting()
+	if discards && (checked || q.IsOpen()) {
 		step = q.Discarding(u.current.Line.ID)
 	}
 	change.Also = append(slices.Clip(change.Also), step)

@@ -48,7 +48,9 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 		p.precheckAndLock(ctx, key, u)
 		return
 	}
-	u.leader = p.leaderFor(u)
+	if !p.restsOnStatuses(p.Repo, u) {
+		u.leader = p.leaderFor(u)
+	}
 	if u.leader == "" {
 		p.claimEarly(ctx, u)
 	}
@@ -180,6 +182,10 @@ func (p *push) recheckRules(ctx context.Context, u *update, forced bool, waterma
 	}
 	if err := cmp.Or(checkFormat(repo, u), p.requireChecks(ctx, repo, u)); err != nil {
 		return nil, 0, err
+	}
+	if p.restsOnStatuses(repo, u) && !u.expectsHead { // The rule is newer than the attempt.
+		u.rules = repo
+		return nil, 0, refdb.ErrOutdated
 	}
 	if repo == p.Repo {
 		return repo, state.Revision, nil // These rules have been applied.

@@ -175,6 +175,8 @@ type update struct {
 	leader string
 	// awaitClaim, if not nil, waits for what claimEarly began.
 	awaitClaim func()
+	// expectsHead is set if the attempt's swap fails once a pass has been taken back.
+	expectsHead bool
 	// retried is set once an attempt has come to nothing.
 	retried bool
 	// rules, if not nil, is the repository with the rules on content and the purges that have come since the push began.
