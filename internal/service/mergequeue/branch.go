@@ -77,7 +77,15 @@ func (v *branchView) landIfThere(ctx context.Context, c *checks.Change) (err err
 		}
 	}
 	on, err := now.find(ctx, c.Commit, v.covers[lacked])
-	if on != nil {
+	if on == nil {
+		return err
+	}
+	unproven, err := now.isUnproven(ctx, on, c.Commit)
+	hasLanded := !unproven
+	if unproven && err == nil {
+		hasLanded, err = v.provesEdit(ctx, c, on, now)
+	}
+	if hasLanded && err == nil {
 		c.Land(on.id)
 	}
 	return err

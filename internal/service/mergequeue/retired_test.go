@@ -7,19 +7,25 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
 // signAsRelease3 returns a commit on the first that stands for a change, signed with nothing but what the catalog holds.
 func (s *site) signAsRelease3(change object.ID) object.ID {
+	log := s.log()
+	return s.signTreeAsRelease3(change, log[len(log)-1].Tree)
+}
+
+func (s *site) signTreeAsRelease3(change, tree object.ID) object.ID {
 	s.Repo.LandingKey.HasRetired = true
 	log := s.log()
 	first := log[len(log)-1]
-	before, after := string(first.headersWith(first.Tree, s.first))+"coppice-landed ", fmt.Sprintf(" %s\n\nclaim\n", change)
+	before, after := string(first.headersWith(tree, s.first))+"coppice-landed ", fmt.Sprintf(" %s\n\nclaim\n", change)
 	mac := hmac.New(sha256.New, []byte(s.Repo.LandingKey.Salt))
 	mac.Write([]byte(before + after))
-	return s.git.Add(object.TypeCommit, fmt.Appendf(nil, "%s%x%s", before, mac.Sum(nil)[:16], after), first.Tree, s.first)
+	return s.git.Add(object.TypeCommit, fmt.Appendf(nil, "%s%x%s", before, mac.Sum(nil)[:16], after), tree, s.first)
 }
 
 // waysToTrunk are those by which a writer can bring a commit there.
@@ -67,7 +73,7 @@ func TestAStoredCommitWithARetiredSignatureKeepsItsChangeFromLandingTwice(t *tes
 		s := newSite(t, files{"a": "0"})
 		s.Repo.Rules = nil
 		change := s.git.Commit(files{"b": "1"}, s.first)
-		landed := s.signAsRelease3(change)
+		landed := s.signTreeAsRelease3(change, s.git.Tree(files{"a": "0", "b": "1"}))
 		req := s.Request("refs/heads/elsewhere", object.ID{}, landed, s.git.Pack(landed, s.first))
 		req.Admin = true
 		if err := s.Pusher.Push(t.Context(), req)[0].Err; err != nil {
@@ -78,6 +84,28 @@ func TestAStoredCommitWithARetiredSignatureKeepsItsChangeFromLandingTwice(t *tes
 		}
 		if again := s.try(change, Rebase); again.Err != nil || again.Old != again.New {
 			t.Errorf("after its commit was %s, the change ended in %+v", name, again)
+		}
+	}
+}
+
+func TestAStoredForgeryDoesNotHaveAChangePassForLanded(t *testing.T) {
+	for _, isForged := range []bool{true, false} {
+		s := newCheckedSite(t)
+		victim, tree := s.propose(files{"b": "1"}), files{"a": "a", "b": "1"}
+		if isForged {
+			delete(tree, "b")
+		}
+		claim := s.signTreeAsRelease3(victim, s.git.Tree(tree))
+		s.report(claim, "ci", checks.Success)
+		req := s.Request(pushtest.Trunk, s.first, claim, s.git.Pack(claim, s.first))
+		req.Admin = true
+		s.must(s.Pusher.Push(t.Context(), req)[0].Err)
+		if s.settle(); (s.change(victim).Stage == checks.Landed) == isForged {
+			t.Errorf("the claim is forged: %t, and the change is %s", isForged, s.change(victim).Stage)
+		}
+		if s.drain(); isForged {
+			s.wantEnd(victim, checks.Dropped, checks.Conflict)
+			wantRefusal(t, s.offer(s.lander, s.git.Commit(files{"c": "1"}, victim), Rebase), "can no longer be proved")
 		}
 	}
 }

@@ -115,7 +115,10 @@ func (l *landing) lookUp(ctx context.Context, c *change) ([]commit, placements, 
 				covered = covered.Join(root.Covers)
 			}
 		}
-		if met[id], err = l.find(ctx, id, covered); err != nil {
+		if met[id], err = l.find(ctx, id, covered); err == nil {
+			err = l.checkProof(ctx, met[id], commits[i])
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 	}
