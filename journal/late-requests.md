@@ -20,9 +20,10 @@ None was timed. They differ in what they let through.
 
 | Write | State |
 |---|---|
-| A push, `ref set`, `ref delete`, a commit by the API | The old tip, as before |
-| A purge or a restore | The ref's last update, and the lines that it has left |
+| A push, or a commit by the API | The old tip, as before |
+| `ref set`, `delete`, `restore` or `purge` | The ref's last update, and the lines that it has left |
 | A status or an approval | Its reporter's last status of each commit |
+| `lfs delete` | The file's record |
 | A withdrawal | The push that queued the change |
 | An edit of the catalog | A revision, since which none of the rows that it replaces was written. Each node keeps that in memory, so nothing stored changes. |
 | A gateway's offer to a queue | The line that the branch was on |
@@ -31,10 +32,10 @@ The first plan for offers was a count of force-pushes. The line serves, since ea
 
 ## What it costs
 
-Each such command of `coppice` takes two requests, except a first status. Metrics count the first as status 412.
+Each such command of `coppice` takes two requests, except a first status or a new ref. At first it tried for ever, which would have starved the purge of a busy trunk. Metrics count the first as status 412.
 A change whose queue falls silent, while its branch leaves its line, ends as "outcome unknown".
 
 ## What is left
 
 [Git can name no state but a tip.](bugs/push-outlives-a-lost-close.md) Other clients of the API, the console included, are covered only if their close arrives, unless they send the header.
-So are `lfs delete`, `names forget`, and the steps of a mend or a backup. A node of 0.5 ignores the header, and an offer's line.
+So are a command whose state has changed in eight round trips running, `names forget`, and the steps of a mend or a backup. A node of 0.5 ignores the header, and an offer's line.

@@ -70,14 +70,16 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	if _, isStream := in.(io.Reader); isStream || method == http.MethodGet {
 		return c.open(ctx, method, path, "", in)
 	}
-	for premise := noPremise; ; {
+	premise := noPremise
+	for range maxPremises {
 		body, err := c.open(ctx, method, path, premise, in)
 		refusal, refused := errors.AsType[*Error](err)
-		if !refused || refusal.premise == "" || refusal.premise == premise {
+		if !refused || refusal.premise == "" {
 			return body, err
 		}
-		premise = refusal.premise // After the first, each turn of the loop shows that another's write has succeeded.
+		premise = refusal.premise
 	}
+	return c.open(ctx, method, path, "", in)
 }
 
 func (c *Client) open(ctx context.Context, method, path, premise string, in any) (io.ReadCloser, error) {

@@ -5,12 +5,16 @@ import (
 	"context"
 
 	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/audit"
 )
 
 func (s *server) deleteLFSFile(ctx context.Context, r request) (none struct{}, err error) {
 	file, existed := lfs.Pointer{OID: r.http.PathValue("oid")}, false
 	if file.Valid() {
+		if err := s.confirmFile(ctx, r, file); err != nil {
+			return none, err
+		}
 		audit.Attempt(ctx, "delete", "lfs_file", file.OID, "repo", r.Repo.Name)
 		existed, err = s.ObjectDB.RefDB.DeleteLFSFile(ctx, r.Repo.ID, file.OID, s.Gateway.Permit(r.Call))
 	}
@@ -20,6 +24,15 @@ func (s *server) deleteLFSFile(ctx context.Context, r request) (none struct{}, e
 		err = s.deleteAbsentFile(ctx, r, file)
 	}
 	return none, err
+}
+
+// confirmFile fails unless the request is meant for this upload of a file, and not for one that was deleted before.
+func (s *server) confirmFile(ctx context.Context, r request, file lfs.Pointer) error {
+	stored, err := s.ObjectDB.RefDB.ReadLFSFiles(ctx, r.Repo.ID, file)
+	if err != nil || stored[0].Kind == refdb.Absent {
+		return err
+	}
+	return r.meantFor(stateOf(stored[0].Version))
 }
 
 // deleteAbsentFile always fails, since the id may be mistyped. But it notes a deletion that may have been made before there were notes.

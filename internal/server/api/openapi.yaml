@@ -7,7 +7,7 @@ info:
     basic authentication. A change answered with 504 may or may not have been made, and is safe to repeat; one
     answered with any other error was not made.
 
-    A change that names no old value may send `Coppice-Premise: none`. If it depends on some other state, it gets 412 and that
+    A change may send `Coppice-Premise: none`. If it depends on some other state, it gets 412 and that
     state in the same header, and is to be sent again with that. A request that is held up then undoes nothing that came later.
   license: { name: Apache-2.0 }
 security: [{ token: [] }]

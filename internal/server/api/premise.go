@@ -12,8 +12,8 @@ import (
 	"coppice.dev/coppice/internal/server/gateway"
 )
 
-// A request can outlive its sender: it waits at a paused node, and the close of its connection never arrives. So a write that
-// names no old value can say, in premiseHeader, which state it is meant for. If that is not the state that it finds, it changes nothing,
+// A request can outlive its sender: it waits at a paused node, and the close of its connection never arrives. So a write
+// can say, in premiseHeader, which state it is meant for. If that is not the state that it finds, it changes nothing,
 // and is answered with status 412 and the present state in the same header. A Client that is still there then asks again.
 //
 //	POST /purge/refs/heads/leak   Coppice-Premise: none       412   Coppice-Premise: 5f0c…
@@ -24,6 +24,9 @@ const premiseHeader = "Coppice-Premise"
 
 // noPremise is the state of what has never been written, and so a Client's first guess.
 const noPremise = "none"
+
+// maxPremises is how many a Client tries. It then goes without, or it could never purge a trunk that moves within each round trip.
+const maxPremises = 8
 
 var errOtherPremise = gateway.Problemf(http.StatusPreconditionFailed,
 	"nothing was changed, since this request was meant for an earlier state; send it again if it is still wanted")
@@ -58,6 +61,31 @@ func (r request) refMeantFor(current *refdb.Record, pins []*refdb.Record) error 
 		marks = append(marks, pin.Line.ID)
 	}
 	return r.meantFor(stateOf(marks...))
+}
+
+// confirmRef fails unless the request is meant for all that a ref has now, and has left. It returns the pins of that.
+func (s *server) confirmRef(ctx context.Context, r request, current *refdb.Record) (left []*refdb.Record, _ error) {
+	for pin, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, current.Ref()) {
+		if err != nil {
+			return nil, err
+		}
+		if pin.Kind == refdb.FormerLine {
+			left = append(left, pin)
+		}
+	}
+	return left, r.refMeantFor(current, left)
+}
+
+// confirmPathsRef is confirmRef for a write that names its old tip, which may have come back since. Only one with a premise pays for it.
+func (s *server) confirmPathsRef(ctx context.Context, r request) error {
+	if r.premise.meant == "" || checkRefName(r.ref()) != nil {
+		return nil
+	}
+	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, r.ref())
+	if err == nil {
+		_, err = s.confirmRef(ctx, r, current)
+	}
+	return err
 }
 
 // onPremise wraps a handler that edits the catalog, and can be asked again if its first edit is refused. The state is a revision,

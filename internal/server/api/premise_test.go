@@ -16,6 +16,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/server/gateway"
@@ -104,6 +105,35 @@ var overtakings = map[string]func(*node) overtaking{
 		late := write{"POST", "/repos/demo/restore", Restore{Ref: ref}}
 		return overtaking{late, func() { n.do(late); n.force(ref, other) }, n.isAt(ref, other)}
 	},
+	"a creation": func(n *node) overtaking {
+		const ref = "refs/heads/short-lived"
+		n.commit(ref, n.First, writing("a", "1"))
+		remove := func() { n.do(write{"DELETE", fmt.Sprint(RefPath("demo", "", ref), "?old=", n.Cluster.Record(ref).Tip), nil}) }
+		remove()
+		late := write{"PUT", RefPath("demo", "", ref), Swap{New: n.First}}
+		return overtaking{late, func() { n.do(late); remove() }, n.isAt(ref, object.ID{})}
+	},
+	"a deletion": func(n *node) overtaking {
+		const ref = "refs/heads/kept"
+		n.force(ref, n.First)
+		late := write{"DELETE", fmt.Sprint(RefPath("demo", "", ref), "?old=", n.First), nil}
+		return overtaking{late, func() { n.do(late); n.force(ref, n.First) }, n.isAt(ref, n.First)}
+	},
+	"the deletion of a file": func(n *node) overtaking {
+		const content = "a large file"
+		file := lfs.PointerTo([]byte(content))
+		upload := func() {
+			request := httptest.NewRequest("PUT", fmt.Sprint("/demo.git/info/lfs/objects/", file.OID, "?size=", file.Size), strings.NewReader(content))
+			request.SetBasicAuth("", n.admin)
+			n.Handler(n.mux).ServeHTTP(httptest.NewRecorder(), request)
+		}
+		late := write{"DELETE", "/repos/demo/lfs/" + file.OID, nil}
+		upload()
+		return overtaking{late, func() { n.do(late); upload() }, func() bool {
+			stored, err := n.Cluster.Store.RefDB.ReadLFSFiles(n.t.Context(), n.Cluster.Repo.ID, file)
+			return err == nil && stored[0].IsSoundFile()
+		}}
+	},
 	"the removal of a quota": func(n *node) overtaking {
 		set, late := write{"PUT", "/quotas/bots", cluster.Quota{RefsPerDay: 5}}, write{"DELETE", "/quotas/bots", nil}
 		n.do(set)
@@ -180,6 +210,25 @@ func TestAWriteWhoseCloseNeverArrivesUndoesNothingLater(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteToWhatNeverRestsIsMadeInTheEnd(t *testing.T) {
+	n := start(t, nil)
+	n.commit("refs/heads/busy", n.First, writing("a", "secret"))
+	n.force("refs/heads/busy", n.First)
+	tip := n.First
+	busy := roundTripper(func(r *http.Request) (*http.Response, error) {
+		tip = n.commit("refs/heads/busy", tip, writing("a", tip.String())).Commit
+		return http.DefaultTransport.RoundTrip(r)
+	})
+	client := &Client{URL: n.url, Token: n.admin, Transport: busy}
+	if err := client.Do(t.Context(), "POST", "/repos/demo/purge/refs/heads/busy?former=true", nil, new(any)); err != nil {
+		t.Error(err)
+	}
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
 // The node has yet to read the close, and the client has named no state.
 func TestAWriteWhoseClientHasLeftUndoesNothingLater(t *testing.T) {

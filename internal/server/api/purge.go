@@ -30,7 +30,7 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, purged.Ref)
 	var left []*refdb.Record
 	if err == nil {
-		left, err = s.confirmPurge(ctx, r, current)
+		left, err = s.confirmRef(ctx, r, current)
 	}
 	if err == nil && current.Exists() && !keepsRef {
 		if purged.Ref == r.Repo.Trunk {
@@ -65,17 +65,4 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 		return purged, unfinished("%s may be purged only in part; run the same command again once every shard is up: %v", purged.Ref, err)
 	}
 	return purged, nil
-}
-
-// confirmPurge fails unless the request is meant for all that the ref has now, and has left. It returns the pins of that.
-func (s *server) confirmPurge(ctx context.Context, r request, current *refdb.Record) (left []*refdb.Record, _ error) {
-	for pin, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, current.Ref()) {
-		if err != nil {
-			return nil, err
-		}
-		if pin.Kind == refdb.FormerLine {
-			left = append(left, pin)
-		}
-	}
-	return left, r.refMeantFor(current, left)
 }

@@ -160,6 +160,9 @@ func (s *server) moveRef(ctx context.Context, r request) (Update, error) {
 	if asked.New.IsZero() {
 		return Update{}, invalid("give the new tip; DELETE removes a ref")
 	}
+	if err := s.confirmPathsRef(ctx, r); err != nil {
+		return Update{}, err
+	}
 	if _, landing := mergequeue.Target(r.ref()); asked.Old.IsZero() && !landing {
 		made, err := s.Gateway.Create(ctx, r.Call, r.ref(), asked.New)
 		return Update{made.Ref, made.Old, made.New}, err
@@ -171,6 +174,9 @@ func (s *server) deleteRef(ctx context.Context, r request) (Update, error) {
 	old, err := object.ParseID(r.query("old"))
 	if err != nil || old.IsZero() {
 		return Update{}, invalid("give the tip that the ref must still have, as ?old=ID")
+	}
+	if err := s.confirmPathsRef(ctx, r); err != nil {
+		return Update{}, err
 	}
 	return s.swap(ctx, r, Update{Ref: r.ref(), Old: old})
 }
