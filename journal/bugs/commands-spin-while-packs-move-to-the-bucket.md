@@ -1,11 +1,11 @@
-# Commands spin while packs move to the bucket
+# Commands spun while packs moved to the bucket
 
-**Found by** a model testing from outside.
+**Found by** a model testing from outside. [An earlier fix](../late-requests.md) caused it, before any release.
 
-**How it showed.** On three nodes with a backlog for the bucket, `settings set`, `repo create` and `quota set` had not ended after 20 s, from 300 ms away. From 80 ms they took 1 to 8 s. 0.5 does not have this.
+**How it showed.** From 300 ms away, `settings set`, `repo create` and `quota set` got status 412 until the backlog had gone, and printed nothing.
 
-**Cause.** A [premise](../late-requests.md) holds only while the rows that an edit replaces are not written. Those commands share a row with `BucketSerial`, which rises after every upload, and the client asks again with no bound.
+**Cause.** The bucket's serial number shares their row of the catalog, and rises at each upload. The client asked again without a bound.
 
-**Still open.** No fix has been tried. The cluster's own bookkeeping should not count as a write.
+**Fix.** Only what operators write there outdates a premise, and a client tries eight at most.
 
-**Test.** [The script](../../test/bugs/commands-spin-while-packs-move-to-the-bucket.sh).
+**Tests.** `TestTheClustersBookkeepingOutdatesNoPremise`, `TestAWriteToWhatNeverRestsIsMadeInTheEnd`.

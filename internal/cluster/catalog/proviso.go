@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
+
+	"coppice.dev/coppice/internal/cluster"
 )
 
 // maxWrittenRows bounds the rows of which a replica knows when they were last written (I7).
@@ -37,15 +40,21 @@ type writes struct {
 	floor int64
 }
 
-func (w *writes) note(c change) {
+// note leaves out the cluster's own bookkeeping, which shares the row of the settings, and may change several times a second.
+func (w *writes) note(c change, before, after *cluster.State) {
 	if c.Whole || w.byKey == nil || len(w.byKey)+len(c.Rows) > maxWrittenRows {
 		*w = writes{byKey: map[string]int64{}, floor: c.Revision}
 		return
 	}
 	for _, r := range c.Rows {
-		w.byKey[r.Key] = c.Revision
+		if r.Key != settingsKey || !bytes.Equal(chosen(before), chosen(after)) {
+			w.byKey[r.Key] = c.Revision
+		}
 	}
 }
+
+// chosen returns the part of that row which operators write.
+func chosen(s *cluster.State) []byte { return encode([]any{s.Settings, s.Quotas, s.Removed}) }
 
 func (m *replica) lastWritten(rows []row) int64 {
 	m.mu.RLock()

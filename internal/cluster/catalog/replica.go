@@ -137,7 +137,7 @@ func (m *replica) apply(from head, c change) (applied bool, err error) {
 		m.advanced = time.Now()
 	}
 	m.head, m.seen = c.head, c.Seen
-	m.writes.note(c)
+	m.writes.note(c, base, state)
 	m.state.Store(state)
 	close(m.changed)
 	m.changed = make(chan struct{})

@@ -226,6 +226,19 @@ func TestAWriteToWhatNeverRestsIsMadeInTheEnd(t *testing.T) {
 	}
 }
 
+func TestTheClustersBookkeepingOutdatesNoPremise(t *testing.T) {
+	n, sent := start(t, nil), 0
+	uploading := roundTripper(func(r *http.Request) (*http.Response, error) {
+		sent++
+		n.Catalog.Update(t.Context(), func(s *cluster.State) error { s.BucketSerial++; return nil })
+		return http.DefaultTransport.RoundTrip(r)
+	})
+	client := &Client{URL: n.url, Token: n.admin, Transport: uploading}
+	if err := client.Do(t.Context(), "PUT", "/quotas/bots", cluster.Quota{RefsPerDay: 5}, new(any)); err != nil || sent != 2 {
+		t.Errorf("it took %d requests: %v", sent, err)
+	}
+}
+
 type roundTripper func(*http.Request) (*http.Response, error)
 
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
