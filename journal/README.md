@@ -56,6 +56,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [queue-rounds](queue-rounds.md): What a round of a checked queue may conclude.
 - [squashes-stand-for-their-parts](squashes-stand-for-their-parts.md): How a change is known to have landed beneath a squash.
 - [late-requests](late-requests.md): Why a write says which state it is meant for.
+- [commits-keep-their-past](commits-keep-their-past.md): Who has pushed a commit, and what it is called, beneath another change.
 - [revised-changes](revised-changes.md): How a new version replaces a change that waits.
 - [approvals](approvals.md): Who an approver is, and whose word counts.
 - [held-changes](held-changes.md): Waiting changes that release 0.3 left in doubt.

@@ -44,4 +44,4 @@ By the count of candidates, the first 6,006 changes had one each, and five of th
 The bound was first 16,384, and is 8,192 since each round, and each push that has a name, still reads every record. Each change also has two listed refs, so past 5,000 of them each push advises `--unlist refs/enqueued/`, which works.
 At 400 landings a minute, 8,192 changes are twenty minutes of review. More needs the second option.
 
-Only the change's own pusher is excluded. If Dave pushes a change on top of Carol's commit, Carol can approve all of it.
+Only the change's own pusher was excluded, until 0.6 gave [each commit its own](commits-keep-their-past.md).

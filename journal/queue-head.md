@@ -18,4 +18,4 @@
 
 A change notes the last discard that it saw at admission. So one that is pushed on purpose after a force is not dropped for it.
 
-**What is left.** Each retraction ends a round, so a trusted reporter that sends them without pause slows its queues. A plain push still reads its tip's statuses just before its swap.
+**What is left.** Each retraction ends a round, so a trusted reporter that sends them without pause slows its queues. A plain push [expects the head too](bugs/plain-push-lands-on-a-pass-that-was-taken-back.md), from 0.6.

@@ -35,5 +35,5 @@ To search the branch's commits instead would read all since the fork, and would 
 ## What is left
 
 A branch without checks keeps nothing, so there `-o change` has no effect.
-A push that replaces over about 15 changes takes several transactions. If it fails between them, some old changes are dropped and the new one is not queued, which is the safe half.
-A backup that is read while a change is replaced can have both versions waiting.
+A push that replaces over about 15 changes takes several transactions. If it fails between them, some old changes are dropped and the new one is not queued, which is the safe half. Its outcome is then unknown.
+A backup that is read while a change is replaced can have both versions waiting, and [a round keeps the later](bugs/two-versions-of-a-change-wait.md).

@@ -36,7 +36,7 @@ Their squashes stand only for their last commits. An upgrade or a restore [seeks
 - The outcome of a change that landed in such a squash never expires. There can be no more of those than the week before the upgrade had.
 
 Two things are left. An outcome that had expired before the upgrade is gone, and the part then lands again if it is pushed, as 0.4 documented.
-And the search gives up after 30 s, with a warning, if the branch's own packs cannot be read.
+And a search that 0.5 gave up after 30 s is not begun again. From 0.6, rounds finish it.
 
 ## Details that the design page leaves out
 

@@ -108,7 +108,9 @@ var overtakings = map[string]func(*node) overtaking{
 	"a creation": func(n *node) overtaking {
 		const ref = "refs/heads/short-lived"
 		n.commit(ref, n.First, writing("a", "1"))
-		remove := func() { n.do(write{"DELETE", fmt.Sprint(RefPath("demo", "", ref), "?old=", n.Cluster.Record(ref).Tip), nil}) }
+		remove := func() {
+			n.do(write{"DELETE", fmt.Sprint(RefPath("demo", "", ref), "?old=", n.Cluster.Record(ref).Tip), nil})
+		}
 		remove()
 		late := write{"PUT", RefPath("demo", "", ref), Swap{New: n.First}}
 		return overtaking{late, func() { n.do(late); remove() }, n.isAt(ref, object.ID{})}
@@ -123,7 +125,7 @@ var overtakings = map[string]func(*node) overtaking{
 		const content = "a large file"
 		file := lfs.PointerTo([]byte(content))
 		upload := func() {
-			request := httptest.NewRequest("PUT", fmt.Sprint("/demo.git/info/lfs/objects/", file.OID, "?size=", file.Size), strings.NewReader(content))
+			request := httptest.NewRequest(http.MethodPut, fmt.Sprint("/demo.git/info/lfs/objects/", file.OID, "?size=", file.Size), strings.NewReader(content))
 			request.SetBasicAuth("", n.admin)
 			n.Handler(n.mux).ServeHTTP(httptest.NewRecorder(), request)
 		}

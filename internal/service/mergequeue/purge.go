@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -94,6 +95,7 @@ func (l *Lander) HandleDiscards(ctx context.Context, repo cluster.RepoID, branch
 	ctx, cancel := context.WithTimeout(budget.Exempt(ctx), roundsForPurgeWithin)
 	defer cancel()
 	q := checks.Queue{DB: l.config.Store.RefDB, Repo: repo, Branch: branch}
+	defer l.recollections.Delete(refstore.Key{Repo: repo, Name: branch})
 	err := q.ReadHead(ctx)
 	for left, acted := roundsForPurge, q.IsOpen(); left > 0 && (acted || err != nil) && ctx.Err() == nil; left-- {
 		if acted, err = l.tend(ctx, repo, branch); errors.Is(err, errClosed) {

@@ -185,7 +185,9 @@ func (r *revision) readSharing(ctx context.Context) ([]*checks.Change, error) {
 			old[c.Versions[name]] = true
 		}
 	}
-	placeOfOld := func(c *checks.Change) int { return slices.IndexFunc(c.Commits, func(id object.ID) bool { return old[id] }) }
+	placeOfOld := func(c *checks.Change) int {
+		return slices.IndexFunc(c.Commits, func(id object.ID) bool { return old[id] })
+	}
 	if len(old) > 0 {
 		sharing, err = r.queue.Sharing(ctx, r.record.Versions, func(c *checks.Change) bool { return isUnnamed(c) || placeOfOld(c) >= 0 })
 		if err != nil {
