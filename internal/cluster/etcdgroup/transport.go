@@ -55,10 +55,17 @@ type raftPeer struct {
 	// origin is the link by which its last small message came.
 	origin rpc.Origin
 	// backlog has the messages that could not be posted at once. A goroutine delivers them for as long as there are any.
-	backlog      [][]byte
+	backlog      []queuedPost
 	backlogBytes int
 	open         context.Context
 	shut         context.CancelFunc
+}
+
+type queuedPost struct {
+	body []byte
+	// isProposal posts are sent at most once. Raft knows any other message that comes twice, but would append this one again, and a
+	// write that expects a key to be absent could then undo a deletion.
+	isProposal bool
 }
 
 // envelope is the body of a post.
@@ -127,14 +134,16 @@ func (t *transport) send(m *raftpb.Message, body []byte) bool {
 		return true
 	}
 	isAnswer := m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp
+	isProposal := m.GetType() == raftpb.MsgProp
 	mustWait := m.GetType() == raftpb.MsgApp && len(p.backlog) > 0
 	switch {
 	case isAnswer && p.origin.Post(methodRaft, body):
 	case !mustWait && t.client.Post(p.addr, methodRaft, body):
+	case isProposal && !rpc.IsBulk(body) && p.origin.Post(methodRaft, body): // postBack will not take it.
 	case len(p.backlog) >= maxBacklog || p.backlogBytes >= maxBacklogBytes:
 		return false
 	default:
-		p.backlog, p.backlogBytes = append(p.backlog, slices.Clone(body)), p.backlogBytes+len(body)
+		p.backlog, p.backlogBytes = append(p.backlog, queuedPost{slices.Clone(body), isProposal}), p.backlogBytes+len(body)
 		if len(p.backlog) == 1 {
 			go t.deliverBacklog(m.GetTo(), p)
 		}
@@ -149,15 +158,19 @@ func (t *transport) deliverBacklog(id uint64, p *raftPeer) {
 		t.mu.Lock()
 		count, bytes, client := 0, 0, t.client
 		for ; count < len(p.backlog) && bytes < deliveryBytes; count++ {
-			bytes += len(p.backlog[count])
+			bytes += len(p.backlog[count].body)
 		}
 		batch := p.backlog[:count]
 		t.mu.Unlock()
 
-		for len(batch) > 0 && client.Post(p.addr, methodRaft, batch[0]) {
+		for len(batch) > 0 && client.Post(p.addr, methodRaft, batch[0].body) {
 			batch = batch[1:]
 		}
-		if len(batch) > 0 && client.Deliver(p.open, p.addr, methodRaft, batch...) != nil && !t.postBack(p, batch) {
+		bodies := make([][]byte, len(batch))
+		for i, post := range batch {
+			bodies[i] = post.body
+		}
+		if len(batch) > 0 && client.Deliver(p.open, p.addr, methodRaft, bodies...) != nil && !t.postBack(p, batch) {
 			t.Raft.ReportUnreachable(id)
 		}
 
@@ -168,11 +181,12 @@ func (t *transport) deliverBacklog(id uint64, p *raftPeer) {
 	}
 }
 
-// postBack is for a peer that can dial this node, though this node cannot dial it.
-func (t *transport) postBack(p *raftPeer, batch [][]byte) bool {
+// postBack is for a peer that can dial this node, though this node cannot dial it. A delivery that has failed may have arrived.
+func (t *transport) postBack(p *raftPeer, batch []queuedPost) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return p.open.Err() == nil && !slices.ContainsFunc(batch, func(body []byte) bool { return !p.origin.Post(methodRaft, body) })
+	fails := func(post queuedPost) bool { return !post.isProposal && !p.origin.Post(methodRaft, post.body) }
+	return p.open.Err() == nil && !slices.ContainsFunc(batch, fails)
 }
 
 // receiveRaft is the Host's rpc.Receiver. A member has no engine until it has rejoined, and so hears nothing.
