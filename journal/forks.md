@@ -61,6 +61,41 @@ They gave out the same ids too. A model testing from outside kept one side's cat
 **Witnesses.** Each node stores, once a second, the last committed entry that it heard of in each shard. After a power cut any of them can then have `resume` refused.
 They used to name a revision, which a stopped member can only bound, so entries that changed nothing hid as many lost ones. An entry is compared exactly, and needs no call.
 
+## What waits for the missing node
+
+0.5 held back only deletions of packs. It went on to move slots, purge repositories and give out ids, and `recover --keep` could undo none of that.
+
+| Option | Result |
+|---|---|
+| Let the recovered shard win back every slot | Not built. That undoes the pushes to the new shards. |
+| Hold only moves out of the shard that jumped | Not built. Slots that move into it are lost too, and a kept catalog lacks the new shards. |
+| Refuse joins as well | Not built. The missing node cannot be removed until a spare has joined. |
+| New ids alone | Tried. Nothing was served, since equal ids were what let a kept catalog find the moved slots. |
+| **Add no shard, move no slot and purge nothing while any group may have forked** | Chosen, with the new ids. |
+
+The question used to go to voters and dead nodes, and so forgot a replaced node at the moment of its return. It now goes to every node with the `refs` role.
+That is nodes times groups in calls, so each process asks until all have answered once after a jump, and from then on only the voters.
+
+## Writes that make no rival
+
+A disk can have acknowledged writes that its group lacks, and not stop it: in a tail that it did not know to be committed, or with no jump at all.
+
+| Option | Result |
+|---|---|
+| Stop the group | Not built. Nearly every power cut that takes a machine would need a second command. |
+| Have the leader order a fresh copy | Not built. A member also starts with no leader, and may then be needed for the vote. |
+| **The member compares its log with the leader's, or with the best, and copies its own folder aside** | Chosen. A member that was only cut off stops when a leader calls from beyond a jump, and so passes the same check. |
+
+A tail that an election has overwritten is not reported, nor is one with no write that a user would miss.
+
+## Forks with no jump
+
+With no leader, the far side of such a fork may have the latest term. To make every such pair rivals would need an operator whenever one disk comes back from an undone future.
+So a log that lacks what a majority have committed counts as damaged, and the sides are rivals only if its terms begin too late to tell.
+A first form asked whether a majority plainly disagreed, or else whether a majority could not be placed. A random test found the mixture of the two, in which the far side still won.
+
+Copies of the catalog from the two sides cannot be told apart either. A recovery that ends such a fork goes by its survivor's database, and surveys no copies.
+
 ## Forks that 0.4 made
 
 0.4 resumed without a jump, and kept no terms. We listed this as a disk that is set aside with no alarm, and it was worse. A disk whose last entry came before the leader's first known term passed for one that the group holds.

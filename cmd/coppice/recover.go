@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/node"
@@ -210,6 +211,9 @@ func describeLoss(group catalog.GroupStatus, keep string) string {
 	}
 	switch {
 	case slices.Contains(slices.Concat(group.Rivals...), keep):
+		if group.Name != "catalog" && group.Slots < cluster.Slots {
+			loss += " If slots have moved to another shard since the two parted, their refs stay as that shard has them."
+		}
 		return fmt.Sprintf("%s will lose every change that is not in the history on %s. %s", group.Name, keep, loss)
 	case group.Rivals != nil:
 		return group.DescribeRivals()

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -28,20 +29,24 @@ A group that has no leader waits for the data of all its members, since no node 
 folder is up to date. By this command you say that the folders of the running nodes are: none is an older
 copy, and the cluster has not since been recovered or moved to other nodes. Then nothing is lost.
 Otherwise acknowledged pushes may be. The command refuses if a running node has seen what they lack.
+It prints when each group was last written to, which the JSON of the status also says.
 
 A majority of each group must answer with their data. With no GROUP, it is every group that is stuck.
 The missing nodes may return at any time, with any disk.`,
 	}
 	return printing(cmd, func(names []string) ([]api.Resumed, error) {
-		if len(names) == 0 {
-			status, err := getStatus(cmd)
-			if err != nil {
-				return nil, err
+		status, err := getStatus(cmd)
+		if err != nil {
+			return nil, err
+		}
+		takesAll := len(names) == 0
+		for _, group := range status.Groups {
+			if takesAll && group.Health == catalog.Stuck {
+				names = append(names, group.Name)
 			}
-			for _, group := range status.Groups {
-				if group.Health == catalog.Stuck {
-					names = append(names, group.Name)
-				}
+			if slices.Contains(names, group.Name) && !group.LastWrite.IsZero() {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The members of %s that answer last wrote at %s. They lack any change that was made later.\n",
+					group.Name, group.LastWrite.Format(time.RFC3339))
 			}
 		}
 		resumed, err := resumeGroups(cmd, names)

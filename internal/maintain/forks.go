@@ -30,7 +30,8 @@ func (w *Worker) spareForked(ctx context.Context, shard cluster.ShardID, pins []
 	return slices.DeleteFunc(pins, func(pin *refdb.Record) bool { return slices.ContainsFunc(pin.Locations(), isOlder) })
 }
 
-// anyMayHaveForked is for shared lines, on which a record of any shard may rest.
+// anyMayHaveForked is for shared lines, on which a record of any shard may rest, and for deleted repositories, which another
+// history of the catalog may have brought back.
 func (w *Worker) anyMayHaveForked(ctx context.Context) bool {
-	return slices.ContainsFunc(shardsOf(w.Catalog.State()), func(shard cluster.ShardID) bool { return w.mayHaveForked(ctx, shard) })
+	return w.AnyMayHaveForked != nil && w.AnyMayHaveForked(ctx)
 }

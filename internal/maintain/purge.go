@@ -18,13 +18,16 @@ import (
 //	remove   each record goes by a swap, and then its packs are deleted
 //
 // Workers may meanwhile change a record, or move its packs into a pin. So the catalog forgets the repository only once a
-// pass finds no record.
+// pass finds no record. Nothing is marked or removed while a group may have forked (forks.go).
 
 // purgeRepos gives back the space of the repositories that were deleted a grace period ago.
 func (w *Worker) purgeRepos(ctx context.Context) (_ time.Duration, failure error) {
 	state := w.Catalog.State()
 	for repo := range state.Repos.Hidden() {
 		if pastUndoing(state, repo) {
+			if w.anyMayHaveForked(ctx) {
+				return w.pace().tick(), failure
+			}
 			failure = errors.Join(failure, w.Edit(ctx, func(latest *cluster.State) error {
 				if repo := latest.RepoByID(repo.ID); pastUndoing(latest, repo) {
 					repo.Hidden.Phase = cluster.Purging
@@ -36,6 +39,9 @@ func (w *Worker) purgeRepos(ctx context.Context) (_ time.Duration, failure error
 	state = w.Catalog.State()
 	for repo := range state.Repos.Hidden() {
 		if repo.Is(cluster.Purging) {
+			if w.anyMayHaveForked(ctx) {
+				break
+			}
 			failure = errors.Join(failure, w.purge(ctx, repo.ID, state.Revision))
 		}
 	}
@@ -60,6 +66,9 @@ func (w *Worker) purge(ctx context.Context, repo cluster.RepoID, revision int64)
 		}
 		if len(records) == 0 {
 			return w.ForgetRepo(ctx, repo)
+		}
+		if w.anyMayHaveForked(ctx) { // A group may have been resumed since the last pass.
+			return nil
 		}
 		if w.reclaim(ctx, w.pace().grace, groupBySlot(records)) == 0 {
 			return refdb.ErrOutdated // Each failure has been noted.

@@ -111,3 +111,22 @@ func TestAPurgeTakesTheNotesOfDeletedFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRepositoryIsPurgedWhileAGroupMayHaveForked(t *testing.T) {
+	for _, phase := range []cluster.Phase{cluster.Deleted, cluster.Purging} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.grow("refs/heads/topic", 2)
+			worker, forked := w.hide(phase), true
+			worker.AnyMayHaveForked = func(context.Context) bool { return forked }
+			time.Sleep(grace)
+			if _, err := worker.purgeRepos(t.Context()); err != nil || worker.repo(w.Repo.ID) == nil || !worker.repo(w.Repo.ID).Is(phase) {
+				t.Fatalf("the purge gave %v, and left %+v", err, worker.repo(w.Repo.ID))
+			}
+			w.expectSound()
+			forked = false
+			if _, err := worker.purgeRepos(t.Context()); err != nil || len(w.Packs.Names()) > 0 {
+				t.Errorf("afterwards the purge gave %v, and left %d packs", err, len(w.Packs.Names()))
+			}
+		})
+	}
+}

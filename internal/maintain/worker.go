@@ -66,6 +66,8 @@ type Config struct {
 	Webhooks *webhook.Service
 	// MayHaveForked, if not nil, reports whether a shard's members or some other nodes may have records that the shard lacks.
 	MayHaveForked func(context.Context, cluster.ShardID, []cluster.NodeID) bool
+	// AnyMayHaveForked, if not nil, reports that of every shard and the catalog group.
+	AnyMayHaveForked func(context.Context) bool
 	// Trouble, if not nil, says why this node is of no use just now, or nothing.
 	Trouble func() string
 	// ScratchDir is for files that have no name.
@@ -91,6 +93,8 @@ type Worker struct {
 	lost sync.Map
 	// forkedBy holds, for each shard that may have forked, an epoch that is no earlier than the fork.
 	forkedBy sync.Map
+	// copiesRenewed is, while this worker is the cluster's owner, the State under which it last renewed every standby copy.
+	copiesRenewed atomic.Pointer[cluster.State]
 	// rebuilding holds the lines of refs that pusher is to give new ones.
 	rebuilding *queue
 	pusher     *push.Pusher

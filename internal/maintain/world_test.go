@@ -105,8 +105,9 @@ func (w *world) startWorkerWith(p *process, packs packstore.Store) {
 	calls := rpc.NewClient(creds, "self", server)
 	worker := New(Config{
 		Self: 1, Catalog: w, Calls: calls, Refs: p.refs(w), ObjectDB: store,
-		Bucket:        p.packs(w), // a pack in memory has no nodes, as if it were in a bucket
-		MayHaveForked: func(context.Context, cluster.ShardID, []cluster.NodeID) bool { return w.mayHaveForked.Load() },
+		Bucket:           p.packs(w), // a pack in memory has no nodes, as if it were in a bucket
+		AnyMayHaveForked: func(context.Context) bool { return w.mayHaveForked.Load() },
+		MayHaveForked:    func(context.Context, cluster.ShardID, []cluster.NodeID) bool { return w.mayHaveForked.Load() },
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup

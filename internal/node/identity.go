@@ -234,6 +234,8 @@ func (n *node) askPeers(ctx context.Context, patience time.Duration) (poll peerP
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
+			case answer.Withheld: // It must not pass for a founder that has no cluster.
+				poll.failures = append(poll.failures, addr+": it is waiting to be upgraded")
 			case err == nil:
 				poll.answers = append(poll.answers, answer)
 				if answer.Cluster != "" { // A peer that is gone is not worth all of a long patience.
@@ -268,10 +270,14 @@ func (n *node) assume(own identity) error {
 
 // prove makes every later connection show who this node is.
 func (n *node) prove() error {
-	return n.creds.Assume(rpc.Identity{
+	shown := rpc.Identity{
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding, Addr: n.cfg.Advertise,
 		Format: max(n.identity.Format, n.folderFormat()), NewestFormat: cluster.NewestFormat,
-	})
+	}
+	if n.gate != nil {
+		shown.Cluster, shown.Withheld = "", true
+	}
+	return n.creds.Assume(shown)
 }
 
 func identityLine(body []byte) []byte {

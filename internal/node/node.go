@@ -58,6 +58,8 @@ type node struct {
 	// foundFormat is the format of the folder's contents at the start, and format the one that it now requires.
 	foundFormat int
 	format      atomic.Int64
+	// gate is set until the node knows that its cluster has stopped running an earlier release.
+	gate *upgradeGate
 
 	creds   *rpc.Credentials
 	server  *rpc.Server
@@ -183,6 +185,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 	if n.creds, err = rpc.NewCredentials(n.cfg.Secret, n.cfg.secrets[1:]...); err != nil {
 		return badKey("secret-file", "%w", err)
 	}
+	n.gate = n.findGate()
 	if err := n.prove(); err != nil {
 		return err
 	}
@@ -202,10 +205,6 @@ func (n *node) connect(ctx context.Context) (err error) {
 	if err := n.checkAddress(ctx); err != nil {
 		return err
 	}
-	if err := n.migrateFolder(ctx); err != nil {
-		return err
-	}
-	n.background(n.timeDisk)
 	listener, err := net.Listen("tcp", n.cfg.Listen)
 	if err != nil {
 		return badKey("listen", "%w", err)
@@ -215,6 +214,10 @@ func (n *node) connect(ctx context.Context) (err error) {
 			n.fail(fmt.Errorf("serving other nodes: %w", err))
 		}
 	}()
+	if err := n.migrateFolder(ctx); err != nil {
+		return err
+	}
+	n.background(n.timeDisk)
 	return nil
 }
 
@@ -224,6 +227,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		return err
 	}
 	n.host.Sideloads, n.host.Fail, n.host.DiskFailed = n.sideloads, n.fail, n.diskFailed
+	n.host.NameWrite = nameWrite
 	n.onStop(n.host.Close)
 	n.onStop(n.sideloads.abandon)
 	n.catalog, err = catalog.Open(catalog.Config{

@@ -100,7 +100,7 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	}
 	if worker := n.worker.Load(); worker != nil {
 		report.LostPacks, report.LostIn = worker.LostPacks()
-		report.BytesToMove = worker.BytesToMove()
+		report.BytesToMove, report.CopiesBehind = worker.BytesToMove(), worker.CopiesBehind()
 		report.Forfeits = worker.Forfeits()
 	}
 	if server := n.shardServer.Load(); server != nil {
@@ -188,7 +188,7 @@ func (n *node) startWorker(context.Context) error {
 				ConfirmSigner: signers{n.client, n.catalog, n.checker().ConfirmSigner}.confirm,
 			}),
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo, Trouble: n.catalog.Trouble,
-			MayHaveForked: n.catalog.MayHaveForked,
+			MayHaveForked: n.catalog.MayHaveForked, AnyMayHaveForked: n.catalog.AnyMayHaveForked,
 			Webhooks: &webhook.Service{
 				Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes, Calls: n.client, Self: n.self,
 			},

@@ -54,10 +54,18 @@ func (n *node) folderFormat() int { return int(n.format.Load()) }
 
 // migrateFolder is the first thing that changes the folder.
 func (n *node) migrateFolder(ctx context.Context) error {
-	if err := n.refuseOlderCluster(ctx); err != nil {
+	err := n.refuseOlderCluster(ctx)
+	if err == nil && n.gate != nil {
+		err = n.gate.await(ctx)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err != nil {
 		return fmt.Errorf("%w, so %s has not been touched: to upgrade to %s, stop every node, copy their folders, and then start each with it",
 			err, n.cfg.Dir, cluster.ReleaseOf(cluster.NewestFormat))
 	}
+	defer func() { n.gate = nil }()
 	n.front.await("it is migrating its folder")
 	defer n.front.await(catchingUp)
 	if err := migrate.Steps.Folder(n.cfg.Dir, n.foundFormat, n.folderFormat(), func() error { return n.assume(n.identity) }); err != nil {

@@ -64,4 +64,4 @@ A start on trust jumps to terms of its own, which is what the three forms above 
 Nodes also store what they have seen of each shard. What is left is a limit, and [its two pasts are there](../forks.md#what-no-node-can-tell).
 
 **Test.** `TestMembersThatNothingCanTellOfARecoveryDoNotResume` and `TestAMemberThatHasWhatAResumeLostStopsTheGroupUntilAnOperatorChooses` in `internal/cluster/etcdgroup`. For the second row,
-`TestAGroupThatHasForgottenAMemberHasNoDiskDeleted`.
+`TestAGroupThatHasForgottenAMemberHasNoDiskDeleted`. `TestAResumeOnAnOldDiskServesEveryAcknowledgedWrite` is expected to fail.

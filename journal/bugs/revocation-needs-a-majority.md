@@ -2,7 +2,7 @@
 
 **Found by** reading the threat model.
 
-**How it showed.** A cut-off node serves its metrics to a revoked token. A recovery from such a node brings the token back.
+**How it showed.** A cut-off node serves its metrics to a revoked token. A recovery from such a node brings the token back, [until a node that knows returns](recovery-revives-a-token-for-good.md).
 
 **Cause.** No node within reach knows of the revocation.
 

@@ -2,6 +2,9 @@ package operations
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -57,6 +60,9 @@ func fork(t *testing.T, busier string) forked {
 
 func (f forked) resume() {
 	f.awaitCommands("resume")
+	f.awaitStatus("the time of each group's last write", func(status catalog.Status) bool {
+		return !slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.LastWrite.IsZero() })
+	})
 	f.coppice("resume")
 	f.await("the pair to be ready", func() bool { return f.pair[0].Ready() && f.pair[1].Ready() })
 }
@@ -85,6 +91,11 @@ func (f forked) requireOnly(side, other string) {
 // These are the steps of "Two histories" in the operators' guide.
 func TestThePushesThatAResumeLostComeBackWithTheirNode(t *testing.T) {
 	f := fork(t, "resumed")
+	const model = "a file in Git LFS"
+	f.author.Run("lfs", "install", "--local")
+	f.author.Run("lfs", "track", "*.bin")
+	f.author.Write("model.bin", []byte(model))
+	f.tips["refs/heads/resumed"] = f.pushNewCommit(f.author, 0, "refs/heads/resumed")
 	f.meet()
 	f.requireRefusal("may lack acknowledged changes", "resume")
 
@@ -98,10 +109,48 @@ func TestThePushesThatAResumeLostComeBackWithTheirNode(t *testing.T) {
 
 	f.coppice("restore", "other-side", saved)
 	reader := gittest.New(t)
-	reader.Run("fetch", f.GitURL(0, "reader", "other-side"), "refs/heads/resumed:refs/heads/resumed")
-	reader.Run("push", f.GitURL(0, "reader", devcluster.Repo), "resumed")
+	reader.Run("remote", "add", "copy", f.GitURL(0, "reader", "other-side"))
+	reader.Run("remote", "add", "origin", f.GitURL(0, "reader", devcluster.Repo))
+	guide, err := os.ReadFile("../../docs/operators.md")
+	f.must(err)
+	for _, command := range regexp.MustCompile(`git [\w :-]*BRANCH`).FindAllString(string(guide), -1) {
+		reader.Run(strings.Fields(strings.ReplaceAll(command, "BRANCH", "resumed"))[1:]...)
+	}
 	f.requireListed(reader, 1, f.tips)
-	gittest.New(t).Run("fetch", f.GitURL(2, "reader", devcluster.Repo), "refs/heads/*:refs/remotes/all/*")
+	user := gittest.New(t)
+	user.Run("lfs", "install", "--local")
+	user.Run("remote", "add", "-f", "origin", f.GitURL(2, "reader", devcluster.Repo))
+	user.Run("checkout", "resumed")
+	if got, err := os.ReadFile(filepath.Join(user.Dir, "model.bin")); string(got) != model {
+		t.Errorf("the file has %q: %v", got, err)
+	}
+}
+
+// Every node is restored, and then n3 gets its later disk back. That makes no jump, as to take back a machine's memory makes none.
+func TestStatusNamesTheRefsOfADiskThatWasRolledBackOver(t *testing.T) {
+	s := open(t, "--drain=0s")
+	author, holder := gittest.New(t), s.Nodes[2]
+	s.pushTo(0, author)
+	s.each(s.Nodes, (*devcluster.Node).Stop)
+	restores := []func(){s.backUp(s.Nodes[0]), s.backUp(s.Nodes[1]), s.backUp(holder)}
+	for range 3 { // These take its terms past any that the restored cluster reaches.
+		s.restart(s.Nodes...)
+		s.each(s.Nodes, (*devcluster.Node).Stop)
+	}
+	s.restart(s.Nodes...)
+	s.pushNewCommit(author, 2, "refs/heads/undone")
+	s.must(holder.Stop())
+	s.restart(holder) // It has caught up, and so knows the push to be committed.
+	s.each(s.Nodes, (*devcluster.Node).Stop)
+	undo := s.backUp(holder)
+	for _, restore := range restores {
+		restore()
+	}
+	s.restart(s.Nodes...)
+	s.must(holder.Stop())
+	undo()
+	s.restart(holder)
+	s.awaitAdvice("refs/heads/undone in " + devcluster.Repo)
 }
 
 func TestThePushesThatAResumeLostCanBeGivenUp(t *testing.T) {

@@ -209,6 +209,49 @@ func TestAMigrationIsResumedWithoutANodeWhichLaterJoins(t *testing.T) {
 	})
 }
 
+// To the early node, peers that are off are the same as a network that is not up yet. The second time they are lost.
+func TestOneNodeThatIsUpgradedEarlyChangesNothingUntilAnOperatorRecovers(t *testing.T) {
+	t.Parallel()
+	old, err := devcluster.ReleaseBinary(release4)
+	s := &site{t: t}
+	s.must(err)
+	program, err := devcluster.Binary()
+	s.must(err)
+	s.Cluster = devcluster.StartProgram(t, old, "--drain=0s")
+	author, early := gittest.New(t), s.Nodes[0]
+	tip := s.pushTo(0, author)
+	s.must(early.Stop())
+	s.cutPower(s.others(early)...)
+	before := s.contents(early.Dir)
+	s.switchTo(program)
+	s.must(early.Restart())
+	s.awaitAdvice("has changed nothing")
+	if !maps.Equal(before, s.contents(early.Dir)) {
+		t.Fatal("it has changed its folder")
+	}
+
+	// The old nodes return. They run on, and the early one leaves.
+	s.switchTo(old)
+	s.each(s.others(early), (*devcluster.Node).Restart)
+	s.await("the early node to exit", func() bool { return early.Signal(0) != nil })
+	s.restart(early)
+	s.awaitStatus("health", healthy)
+
+	s.cutPower(s.Nodes...)
+	s.switchTo(program)
+	s.must(early.Restart())
+	s.awaitAdvice("has changed nothing")
+	recovery := []string{"recover", "--accept-loss", "--secret-file", filepath.Join(s.Dir(), "secret")}
+	s.requireRefusal("run this again", recovery...)
+	s.awaitAdvice("is waiting for the data of")
+	s.awaitStatus("every group to wait", stuck)
+	s.coppice(recovery...)
+	s.await("the refs to be served", func() bool {
+		listed, _ := author.Try(nil, "ls-remote", s.GitURL(0, "author", devcluster.Repo))
+		return strings.Contains(string(listed), tip)
+	})
+}
+
 func TestASecretThatAnEarlierReleaseReadWithStrayBytesKeepsItsTokenAndHostKey(t *testing.T) {
 	t.Parallel()
 	old, err := devcluster.ReleaseBinary(release2)

@@ -8,6 +8,7 @@ import (
 
 // A backup may bring back a waiting change long after its credential has gone. A missing record proves no revocation then: it may
 // have been another cluster's, or purged with its repository. So a revocation leaves an epitaph, in the form of a minted token's.
+// That also lets a node which returns after a recovery tell a revoked credential from one that it has never heard of.
 
 const (
 	epitaphPrefix = "revoked."
@@ -22,7 +23,11 @@ func (c *Credential) Epitaph() Credential {
 	if now.Before(c.Created) {
 		now = c.Created
 	}
-	return Credential{ID: id, Kind: KindRevocation, Name: id, Created: now, Expires: now.AddDate(epitaphYears, 0, 0)}
+	epitaph := Credential{ID: id, Kind: KindRevocation, Name: id, Created: now, Expires: now.AddDate(epitaphYears, 0, 0)}
+	if c.Access < Write { // Readers' epitaphs are counted apart.
+		epitaph.Access = Read
+	}
+	return epitaph
 }
 
 // IsEpitaph reports whether an ID is that of an Epitaph.

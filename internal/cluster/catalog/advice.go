@@ -36,7 +36,7 @@ func advise(state *cluster.State, status Status) (advice []string) {
 				"The disk of %s is nearly full, so it refuses large packs, or all. Add space or pack nodes.", node.Name))
 		}
 	}
-	return slices.Concat(advice, adviseOnStranded(state), adviseOnHeldOrphans(state, status.Groups))
+	return slices.Concat(advice, adviseOnStranded(state), adviseOnHolds(state, status))
 }
 
 // adviseOnReplacing is for a machine that has a node's name or address, but not both. A removal ends only if there is a spare.
@@ -135,11 +135,6 @@ func adviseOnFormerRival(node cluster.Node, disputed []string, groups []GroupSta
 	}
 	return []string{fmt.Sprintf("%s has another history of %s, from a recovery that the cluster has gone on without. To give that "+
 		"history up, stop %[1]s, move %[3]s out of its folder, and start it again.", node.Name, list(names, "and"), list(folders, "and"))}
-}
-
-func adviseOnUnconfirmed(node cluster.Node, folder string) string {
-	return fmt.Sprintf("%s has set aside groups/%s, from before the upgrade. If a resume ran without it under 0.4 while another node's "+
-		"disk was old, the changes that only it had are lost, and must be made again. Delete that folder to end this warning.", node.Name, folder)
 }
 
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

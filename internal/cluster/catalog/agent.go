@@ -72,6 +72,7 @@ type Agent struct {
 	follower *follower
 	leader   *leader
 	reach    *reach
+	doubts   etcdgroup.Doubts
 	opened   time.Time
 	// cachedID is who this node was when it last ran, or zero.
 	cachedID cluster.NodeID
@@ -95,9 +96,9 @@ func Open(cfg Config) (*Agent, error) {
 	m := newReplica()
 	f := &follower{
 		addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, replica: m, cache: cache{path: cfg.CachePath},
-		expect: cfg.Expect, diskFailed: cfg.DiskFailed,
+		expect: cfg.Expect, diskFailed: cfg.DiskFailed, undone: undone{path: cfg.CachePath + ".revoked"},
 	}
-	if err := f.cache.load(m); err != nil {
+	if err := errors.Join(f.cache.load(m), f.undone.load()); err != nil {
 		return nil, err
 	}
 	a := &Agent{
@@ -143,6 +144,7 @@ func (a *Agent) Run(ctx context.Context) {
 	running.Go(func() { a.probeLinks(ctx) })
 	running.Go(func() { a.introduceWhileLeaderless(ctx) })
 	running.Go(func() { a.finishRecoveries(ctx) })
+	running.Go(func() { a.revokeAgain(ctx) })
 	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Catalog} }, nil)
 	running.Wait()
 	a.follower.closeCache()
@@ -284,8 +286,8 @@ func (a *Agent) found(ctx context.Context) error {
 // CheckID returns ErrRemoved or ErrStaleID unless the copy has the ID under which this node runs.
 func (a *Agent) CheckID(id cluster.NodeID) error {
 	state := a.State()
-	switch _, listed := state.Nodes[id]; {
-	case listed:
+	switch node, listed := state.Nodes[id]; {
+	case listed && node.Name == a.cfg.Self.Name:
 		return nil
 	case isRemoved(state, a.cfg.Self):
 		return ErrRemoved

@@ -241,8 +241,8 @@ func TestOnlyTheChangeTravels(t *testing.T) {
 	must(n.AdvanceEpoch(t.Context()))
 	must(0, n.DeleteCredential(t.Context(), "0-0"))
 	got := must(n.follower.ask(t.Context(), n.follower.search(t.Context()), question{From: before}))
-	if got.Change.Whole || len(got.Change.Rows) != 1 {
-		t.Errorf("an epoch and one token took %d rows", len(got.Change.Rows))
+	if got.Change.Whole || len(got.Change.Rows) != 2 {
+		t.Errorf("an epoch, one token and its epitaph took %d rows", len(got.Change.Rows))
 	}
 
 	// A node with no copy takes a whole one, in several pages, and is the node that it was.
@@ -251,7 +251,7 @@ func TestOnlyTheChangeTravels(t *testing.T) {
 	must(0, os.RemoveAll(n.dir))
 	n.start()
 	n.join()
-	if again, _ := n.Self(); again.ID != self.ID || len(n.Credentials()) != batches*batch || n.Credential("0-0") != nil {
+	if again, _ := n.Self(); again.ID != self.ID || len(n.Credentials()) != batches*batch+1 || n.Credential("0-0") != nil {
 		t.Errorf("node %d came back as %d, with %d credentials", self.ID, again.ID, len(n.Credentials()))
 	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -35,6 +36,9 @@ func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
 	add(b.Slots, "%d of the slots")
 	add(b.SlotsToCopy, "the small packs of %d slots")
 	add(int((b.PackBytes+1<<20-1)>>20), "%d MiB of packs")
+	if slices.ContainsFunc(pongs, func(p *pong) bool { return p != nil && p.Store.CopiesBehind }) {
+		left = append(left, "the standby copies of trunks and directories")
+	}
 	s.Balancing, s.Balanced = b, len(left) == 0 && !l.wantsShard()
 	if len(left) > 0 && s.Health == Healthy {
 		s.note(Healthy, "It is safe, but not yet balanced. It has still to move %s.", list(left, "and"))

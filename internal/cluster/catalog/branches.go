@@ -14,9 +14,6 @@ import (
 // then not the later copy. So a head also says where its history left each earlier branch. Ids are not given out again, or a new
 // repository could come to have the refs of one that the resume has lost.
 
-// branchRepoLeap is less than repoLeap, since there may be thousands of branches between two recoveries.
-const branchRepoLeap = 1 << 16
-
 // maxLeftBranches bounds what every change carries (I7).
 const maxLeftBranches = 16
 
@@ -39,7 +36,7 @@ func (s store) beginBranch(ctx context.Context, at head, version int64, branch u
 		if err != nil {
 			return err
 		}
-		leapIDs(state, branchRepoLeap)
+		resumeLeap.apply(state)
 		p.Rows = stateRows(state)[:1]
 	}
 	p.Edits = p.Rows != nil

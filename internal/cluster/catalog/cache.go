@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/support/durable"
 )
 
@@ -31,9 +32,14 @@ type cache struct {
 
 // Cached returns the State in the cache at path, which is empty if there is none.
 func Cached(path string) (*cluster.State, error) {
+	c, err := OpenCached(path, nil)
+	return c.State(), err
+}
+
+// OpenCached returns as much of the cache at path as can be read. It can only be read from, and never changes.
+func OpenCached(path string, secrets auth.Secrets) (*Catalog, error) {
 	m := newReplica()
-	err := (&cache{path: path}).load(m)
-	return m.State(), err
+	return &Catalog{replica: m, secrets: secrets}, (&cache{path: path}).load(m)
 }
 
 func (c *cache) load(m *replica) error {

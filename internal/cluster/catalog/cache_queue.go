@@ -63,7 +63,13 @@ func (f *follower) writeUnstored() {
 		changes = []change{f.replica.whole()}
 	}
 	f.applying.Unlock()
-	background.Note(context.Background(), "cache_catalog", f.cache.record(changes))
+	err := f.undone.save()
+	if err == nil {
+		err = f.cache.record(changes)
+	} else {
+		f.cache.close() // It has missed these changes.
+	}
+	background.Note(context.Background(), "cache_catalog", err)
 }
 
 func (f *follower) closeCache() {

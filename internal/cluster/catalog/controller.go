@@ -35,7 +35,7 @@ const (
 type Storage struct {
 	// Migrate brings the replicated state to a format, and records that in the State.
 	Migrate func(ctx context.Context, to int) error
-	// Balance moves some slots towards an even spread over these shards, and returns who owns each.
+	// Balance moves some slots towards an even spread over these shards, and returns who owns each. With no shards it moves none.
 	Balance func(context.Context, []cluster.ShardID) (owners [cluster.Slots]cluster.ShardID, moved bool, err error)
 	// Drained reports whether a leaving node's packs have all been moved.
 	Drained func(context.Context, cluster.Node) bool
@@ -71,9 +71,8 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		if led != 0 {
 			a.leader.followers.reset()
 			c := &controller{Agent: a, storage: storage, answered: map[cluster.NodeID]time.Time{}}
-			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.repairNames, c.compact, c.migrate} {
-				running.Go(func() { job(term) })
-			}
+			running.Go(func() { c.announceLeader(term) })
+			running.Go(func() { c.run(term) })
 		}
 		select {
 		case <-changed:
@@ -83,6 +82,31 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		end()
 		running.Wait()
 	}
+}
+
+// run does the controller's jobs, once this node's copy is of the history that it leads. After a recovery it may be of one that
+// has been given up, and what was decided from that would be written to the one that was kept.
+func (c *controller) run(ctx context.Context) {
+	for !c.hasLedHistory(ctx) {
+		if !wait.For(ctx, foundingEvery) {
+			return
+		}
+	}
+	var running sync.WaitGroup
+	for _, job := range []func(context.Context){c.steer, c.balance, c.fenceChecks, c.repairNames, c.compact, c.migrate} {
+		running.Go(func() { job(ctx) })
+	}
+	running.Wait()
+}
+
+func (c *controller) hasLedHistory(ctx context.Context) bool {
+	s, _, err := c.leader.store(ctx)
+	if err != nil {
+		return false
+	}
+	_, isOnTheWay, err := s.since(ctx, c.position())
+	at, _, headErr := s.head(ctx, false)
+	return errors.Join(err, headErr) == nil && (isOnTheWay || at == c.position())
 }
 
 // forEach calls do for every item, several at a time.
@@ -150,13 +174,24 @@ func (c *controller) addShards(ctx context.Context) error {
 	if !l.wantsShard() {
 		return nil
 	}
+	if takesSlots := len(l.state.Shards) > 0; takesSlots && c.AnyMayHaveForked(ctx) {
+		return nil
+	}
 	// A shard is founded by all its members, so it must not be placed on a node that cannot be called.
 	answering := c.answering(ctx, l.fit)
 	if len(l.state.Shards) == 0 && len(l.state.Nodes)-len(l.fit)+len(answering) < l.state.Expect {
 		return nil
 	}
+	room := map[cluster.NodeID]int{}
+	if len(l.state.Shards) > 0 { // Nothing is served without the first ones.
+		for i, reply := range c.pingAll(ctx, l.fit) {
+			if reply != nil && reply.Room != nil {
+				room[l.fit[i].ID] = *reply.Room
+			}
+		}
+	}
 	return c.Update(ctx, func(s *cluster.State) error {
-		newLayout(s).only(func(id cluster.NodeID) bool { return answering[id] }).addShards()
+		newLayout(s).only(func(id cluster.NodeID) bool { return answering[id] }).within(room).addShards()
 		return nil
 	})
 }
@@ -200,9 +235,10 @@ func (c *controller) markFounded(ctx context.Context) error {
 	}
 	return c.Update(ctx, func(s *cluster.State) error {
 		for _, id := range ids {
-			shard := s.Shards[id]
-			shard.Founded = true
-			s.Shards[id] = shard
+			if shard, placed := s.Shards[id]; placed {
+				shard.Founded = true
+				s.Shards[id] = shard
+			}
 		}
 		return nil
 	})
@@ -297,7 +333,11 @@ func (c *controller) balance(ctx context.Context) {
 			continue // The first shards are still being founded.
 		}
 		for again := !slices.Equal(active, balanced) || time.Since(checked) > balanceEvery; again; {
-			owners, moved, err := c.storage.Balance(ctx, active)
+			takers := active
+			if len(active) > 1 && c.AnyMayHaveForked(ctx) {
+				takers = nil
+			}
+			owners, moved, err := c.storage.Balance(ctx, takers)
 			if err == nil && owners != c.State().Owners {
 				err = c.Update(ctx, func(s *cluster.State) error { s.Owners = owners; return nil })
 			}
@@ -306,6 +346,9 @@ func (c *controller) balance(ctx context.Context) {
 				break
 			}
 			balanced, checked, again = active, time.Now(), moved
+			if takers == nil && slotsToMove(c.State()) > 0 {
+				checked = time.Time{} // The hold may end at any moment.
+			}
 		}
 	}
 }

@@ -67,14 +67,18 @@ func (c *Catalog) Revoke(ctx context.Context, credential *auth.Credential) error
 		return c.DeleteCredential(ctx, credential.ID)
 	}
 	return c.serially(ctx, func(*cluster.State) ([]row, error) {
-		for _, other := range c.Credentials() {
-			isLastingAdminToken := other.Kind == auth.KindToken && other.Access == auth.Admin && other.Expires.IsZero()
-			if other.ID != credential.ID && isLastingAdminToken {
-				return c.revoking(credential.ID), nil
-			}
+		if c.isNeeded(credential) {
+			return nil, refusef("no lasting admin token would be left; create another first")
 		}
-		return nil, refusef("no lasting admin token would be left; create another first")
+		return c.revoking(credential.ID), nil
 	})
+}
+
+// isNeeded reports whether a credential is an administrator's, and no other is a lasting token of one.
+func (m *replica) isNeeded(credential *auth.Credential) bool {
+	return credential.Access == auth.Admin && m.credentialsWhere(func(other *auth.Credential) bool {
+		return other.ID != credential.ID && other.Kind == auth.KindToken && other.Access == auth.Admin && other.Expires.IsZero()
+	}) == nil
 }
 
 // DeleteCredential revokes a credential. It is no error if there is none.

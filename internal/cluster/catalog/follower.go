@@ -56,6 +56,7 @@ type follower struct {
 	unstored []change
 	diskDone chan struct{}
 	cache    cache
+	undone   undone
 	// diskFailed, if not nil, reports whether the disk has stopped taking writes.
 	diskFailed func() bool
 
@@ -278,6 +279,9 @@ func (f *follower) apply(from head, c change) (bool, error) {
 		}
 		if theirs.ID != own {
 			return false, fmt.Errorf("%w (%q, not %q)", errOtherCluster, theirs.ID, own)
+		}
+		if err := f.noteUndone(c); err != nil {
+			return false, err
 		}
 	}
 	applied, err := f.replica.apply(from, c)

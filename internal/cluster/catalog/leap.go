@@ -23,10 +23,14 @@ const (
 	revisionLeap = 1 << 20
 	// epochLeap is a year of advances.
 	epochLeap = 1 << 20
-	// Repositories leap by up to twice repoLeap, at random, so that two recoveries from one history give different ids.
-	repoLeap = 1 << 20
-	nodeLeap = 1000
 )
+
+// idLeap is the least by which ids leap. They leap by up to twice that, at random, so that two histories that part give different ones.
+type idLeap struct{ repos, nodesAndShards uint32 }
+
+// A recovery leaps far more than a resume, and so lands above the ids of a resumed history that it gives up. There may be
+// thousands of resumes between two recoveries.
+var recoveryLeap, resumeLeap = idLeap{1 << 20, 1 << 16}, idLeap{1 << 16, 1 << 10}
 
 // leapNameLetters is the length of a word of head.Leaps, which every change carries.
 const leapNameLetters = 8
@@ -74,7 +78,7 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 	if missedFounding || a.position().hasPartedFrom(stored.head) { // The operator was asked about the nodes' copies, so those decide.
 		latest = a.replica
 	}
-	if err == nil {
+	if err == nil && !s.etcd.EndedUnmarkedFork() { // Otherwise the copy with the highest revision may be of the other side.
 		latest, _, err = a.survey(ctx, latest, timeouts.Probe)
 	}
 	if err != nil {
@@ -152,18 +156,19 @@ func (c change) leap(recoveryEpoch uint64) (change, error) {
 	}
 	c.Edited = c.Revision
 	state.RecoveredRepos = state.LastRepo
-	leapIDs(state, repoLeap)
+	recoveryLeap.apply(state)
 	state.Rows.Void() // Writers may have left these layouts for a later one.
 	c.Rows = slices.DeleteFunc(slices.Clone(c.Rows), func(r row) bool { return r.Key == settingsKey })
 	c.Rows = append(c.Rows, stateRows(state)[0])
 	return c, nil
 }
 
-// leapIDs passes over the ids that another history may have given out.
-func leapIDs(state *cluster.State, repos cluster.RepoID) {
-	state.LastNode += nodeLeap
-	state.LastShard += nodeLeap
-	state.LastRepo += repos + mathrand.N(repos)
+// apply passes over the ids that another history may have given out.
+func (l idLeap) apply(state *cluster.State) {
+	past := func(least uint32) uint32 { return least + mathrand.N(least) }
+	state.LastNode += cluster.NodeID(past(l.nodesAndShards))
+	state.LastShard += cluster.ShardID(past(l.nodesAndShards))
+	state.LastRepo += cluster.RepoID(past(l.repos))
 }
 
 // batches splits rows into one batch or more.

@@ -27,6 +27,10 @@ type pong struct {
 	Disputed []string `json:",omitempty"`
 	// Unconfirmed is etcdgroup.Host.Unconfirmed.
 	Unconfirmed []string `json:",omitempty"`
+	// LostWrites is etcdgroup.Host.LostWrites of those.
+	LostWrites map[string]etcdgroup.LostWrites `json:",omitempty"`
+	// Revived names revoked credentials that a recovery has brought back, and that the cluster cannot do without.
+	Revived []string `json:",omitempty"`
 	// Following is the revision of its catalog, or zero if it is not hearing from the catalog group.
 	Following int64
 	// Stored is the revision of the catalog on its disk, and TrustsDisks is that setting as it has it.
@@ -45,6 +49,8 @@ type pong struct {
 	OldSecret  bool `json:",omitempty"`
 	// Full means that it has no room for a member.
 	Full bool `json:",omitempty"`
+	// Room, if it says, is how many more it has room for.
+	Room *int `json:",omitempty"`
 }
 
 func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
@@ -57,8 +63,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
-		Full: cfg.Host.IsFull(), Unconfirmed: cfg.Host.Unconfirmed(),
+		Full: cfg.Host.IsFull(), Room: new(cfg.Host.RoomForMembers()), Unconfirmed: cfg.Host.Unconfirmed(),
 	}
+	reply.LostWrites, reply.Revived = cfg.Host.LostWrites(reply.Unconfirmed), a.indispensable()
 	if cfg.FolderFormat != nil {
 		reply.Formats = formats{Folder: cfg.FolderFormat(), Newest: cluster.NewestFormat}
 	}

@@ -27,6 +27,8 @@ type layout struct {
 	load map[cluster.NodeID]int
 	// spread is how many zones each group must outlast. It does not depend on which nodes are fit.
 	spread int
+	// room, for the nodes that it has, is how many more members of new shards each can take.
+	room map[cluster.NodeID]int
 }
 
 func weight(g etcdgroup.Group) int {
@@ -55,6 +57,30 @@ func newLayout(s *cluster.State) *layout {
 func (l *layout) only(keep func(cluster.NodeID) bool) *layout {
 	l.fit = slices.DeleteFunc(l.fit, func(node cluster.Node) bool { return !keep(node.ID) })
 	return l
+}
+
+// within keeps new shards from nodes that have no room for them. The members of unfounded ones may have yet to take theirs.
+func (l *layout) within(room map[cluster.NodeID]int) *layout {
+	l.room = maps.Clone(room)
+	for _, shard := range l.state.Shards {
+		if !shard.Founded {
+			l.takeRoom(shard)
+		}
+	}
+	return l
+}
+
+func (l *layout) takeRoom(shard cluster.Shard) {
+	for _, id := range shard.Members {
+		if _, isBounded := l.room[id]; isBounded {
+			l.room[id]--
+		}
+	}
+}
+
+func (l *layout) lacksRoom(node cluster.Node) bool {
+	room, isBounded := l.room[node.ID]
+	return isBounded && room <= 0
 }
 
 func groupsOf(s *cluster.State) []etcdgroup.Group {
@@ -93,7 +119,7 @@ func sharesZone(node cluster.Node, others []cluster.Node) (count int) {
 // best returns the node that should join these members: zones count first, and then load.
 func (l *layout) best(members []cluster.Node) (best cluster.Node, ok bool) {
 	for _, node := range l.fit {
-		if slices.Contains(members, node) {
+		if slices.Contains(members, node) || l.lacksRoom(node) {
 			continue
 		}
 		if !ok || cmp.Or(
@@ -122,7 +148,11 @@ func (l *layout) wantsShard() bool {
 	if len(l.fit) < s.Replicas || awaitsExpected {
 		return false
 	}
-	return len(s.Shards) < shardsFor(l.fit) && l.isSpread(l.choose())
+	if len(s.Shards) >= shardsFor(l.fit) {
+		return false
+	}
+	members := l.choose()
+	return len(members) == s.Replicas && l.isSpread(members)
 }
 
 // shardsFor gives each machine of a large cluster a shard to lead, since a leader does half as much again as its followers.
@@ -177,6 +207,7 @@ func (l *layout) addShards() {
 			l.load[node.ID] += weight(shard.ID)
 		}
 		s.Shards[shard.ID] = shard
+		l.takeRoom(shard)
 	}
 	if ids := shardIDs(s); first && len(ids) > 0 {
 		for slot := range s.Owners {
@@ -189,11 +220,13 @@ func (l *layout) addShards() {
 	}
 }
 
-// unfoundable returns the shards that lost a member before they were founded, and have no slots.
+// unfoundable returns the shards that have no slots, and either have no members or lost one before they were founded.
 func unfoundable(s *cluster.State) []cluster.ShardID {
 	return slices.DeleteFunc(shardIDs(s), func(id cluster.ShardID) bool {
-		return s.Shards[id].Founded || slices.Contains(s.Owners[:], id) ||
-			!slices.ContainsFunc(membersOf(s, id), func(node cluster.Node) bool { return node.Dead })
+		members := membersOf(s, id)
+		lostAFounder := !s.Shards[id].Founded && slices.ContainsFunc(members, func(node cluster.Node) bool { return node.Dead })
+		canRun := len(members) > 0 && !lostAFounder
+		return canRun || slices.Contains(s.Owners[:], id)
 	})
 }
 

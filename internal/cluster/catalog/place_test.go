@@ -246,3 +246,23 @@ func BenchmarkSteerAThousandNodes(b *testing.B) {
 		misplacedGroups(s)
 	}
 }
+
+func TestNoShardIsPlacedOnANodeThatLacksRoomForIt(t *testing.T) {
+	s := emptyState()
+	s.Replicas = 3
+	for i := range 3 {
+		addNode(s, i)
+	}
+	converge(t, s)
+	room := map[cluster.NodeID]int{1: 0, 2: 0, 3: 0}
+	for i := range 9 {
+		addNode(s, i%3)
+		room[s.LastNode] = min(i/6, 1) // Only the last three have any.
+	}
+	for range 2 { // The second time, the new shard has yet to take its room.
+		newLayout(s).within(room).addShards()
+	}
+	if len(s.Shards) != 2 || slices.Min(s.Shards[2].Members) != 10 {
+		t.Errorf("the shards are %v", s.Shards)
+	}
+}

@@ -109,6 +109,9 @@ func (a *Agent) chooseCopy(ctx context.Context, latest *replica, heads map[strin
 	if _, _, err := reports.PlanRecovery(keep, 0); errors.As(err, new(*etcdgroup.Rivals)) {
 		return err
 	}
+	if err := a.requireShards(ctx, heads, keep); err != nil {
+		return err
+	}
 	others := partedFrom(heads, latest.position())
 	if len(others) == 0 {
 		if epoch := reports[keep].RecoveryEpoch; reports.Rivals() != nil && epoch < latest.position().LeaptIn {

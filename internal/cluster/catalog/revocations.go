@@ -19,7 +19,7 @@ const (
 	// push that outlasted the token, and for cluster time that steps back.
 	revocationLife = cluster.ChangeLifetime + 24*time.Hour
 	maxSweptRows   = 64
-	// maxEpitaphs bounds those of stored credentials (I7). The oldest go first.
+	// maxEpitaphs bounds those of stored credentials that could write, and again those of the rest (I7). The oldest go first.
 	maxEpitaphs = 10_000
 )
 
@@ -66,14 +66,16 @@ func (m *replica) revocations(of auth.Allowance) (live, kept int, swept []row) {
 	return live, kept, swept[:min(len(swept), maxSweptRows)]
 }
 
-// revoking returns the rows that delete a stored credential, and leave an epitaph if it could have queued a change.
+// revoking returns the rows that delete a stored credential, and leave an epitaph.
 func (m *replica) revoking(id string) []row {
 	rows, credential := []row{{Key: credentialPrefix + id}}, m.Credential(id)
-	if credential == nil || credential.Access < auth.Write {
+	if credential == nil {
 		return rows
 	}
 	epitaph := credential.Epitaph()
-	others := m.credentialsWhere(func(c *auth.Credential) bool { return auth.IsEpitaph(c.ID) && c.ID != epitaph.ID })
+	others := m.credentialsWhere(func(c *auth.Credential) bool {
+		return auth.IsEpitaph(c.ID) && c.Access == epitaph.Access && c.ID != epitaph.ID
+	})
 	excess := max(len(others)+1-maxEpitaphs, 0)
 	for _, oldest := range others[:min(excess, maxSweptRows)] {
 		rows = append(rows, row{Key: credentialPrefix + oldest.ID})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -107,6 +108,8 @@ type GroupStatus struct {
 	MajorityHasData bool `json:"majority_has_data"`
 	// ResumesWithout names the nodes that a stuck group waits for, if `coppice resume` can have it go on without them.
 	ResumesWithout []string `json:"resumes_without,omitempty"`
+	// LastWrite is when the members of such a group last wrote their logs, by their own clocks.
+	LastWrite time.Time `json:"last_write,omitzero"`
 	// Rivals names the nodes of two histories, if the group is stuck until an operator gives one up.
 	Rivals [][]string `json:"rivals,omitempty"`
 
@@ -175,9 +178,7 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 				status.notePrivately(Healthy, "%s", sentence)
 			}
 			status.Advice = append(status.Advice, adviseOnFormerRival(nodes[i], pong.Disputed, status.Groups)...)
-			for _, folder := range pong.Unconfirmed {
-				status.Advice = append(status.Advice, adviseOnUnconfirmed(nodes[i], folder))
-			}
+			status.noteSetAside(state, nodes[i], pong)
 		}
 		uncalled := pong == nil || status.routes.indirect[nodes[i].Addr]
 		if err := a.cfg.Client.Misconfiguration(nodes[i].Addr); uncalled && err != nil {
@@ -193,6 +194,7 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 	status.addStores(state, nodes, pongs)
 	status.judgeBalance(state, pongs)
 	status.noteRotation(pongs)
+	status.noteRevived(pongs)
 	status.noteSealedAway(state, a.secrets.Keys(state.SealedKeys))
 	status.noteUpgrade(state.Version, nodes, pongs)
 	return status
@@ -264,7 +266,7 @@ func (a *Agent) groupStatus(ctx context.Context, way rpc.Caller, known *replica,
 		if rivals := reports.Rivals(); rivals != nil {
 			status.Rivals = [][]string{namesAt(state, rivals[0]), namesAt(state, rivals[1])}
 		} else if reports.Resumable() && !lacking {
-			status.ResumesWithout = namesAt(state, reports.Missing())
+			status.ResumesWithout, status.LastWrite = namesAt(state, reports.Missing()), reports.LastWrite().UTC()
 		}
 	default:
 		status.Health = Down

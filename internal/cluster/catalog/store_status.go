@@ -21,6 +21,8 @@ type StoreReport struct {
 	LostIn []cluster.RepoID `json:",omitempty"`
 	// BytesToMove is what those shards would move to even out the disks.
 	BytesToMove int64 `json:",omitempty"`
+	// CopiesBehind means that it has yet to renew the standby copies after a move or a recovery.
+	CopiesBehind bool `json:",omitempty"`
 	// Reindexing counts its members of shards whose tables are not complete.
 	Reindexing int `json:",omitempty"`
 	// Forfeits is the undo that the node has given up, as the cluster's maintenance owner.

@@ -13,9 +13,11 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -126,4 +128,28 @@ func (s *Status) noteUpgrade(version cluster.Version, nodes []cluster.Node, pong
 	default:
 		s.note(Healthy, "An upgrade has begun.%s Then run `coppice upgrade finish`. %s", u.obstacles(), stepBack)
 	}
+}
+
+// StatusBeforeStart is the Status as a node knows it that may not yet run any member. It has heard only from some of the catalog's.
+func StatusBeforeStart(state *cluster.State, heard []string, advice string) Status {
+	status := Status{Health: Stuck, Replicas: state.Replicas, Advice: []string{advice}}
+	for _, node := range sortedNodes(state) {
+		var answer *pong
+		if slices.Contains(heard, node.Addr) {
+			answer = new(pong)
+		}
+		status.Nodes = append(status.Nodes, nodeStatus(node, answer))
+	}
+	for _, g := range groupsOf(state) {
+		group := GroupStatus{Name: etcdgroup.Name(g), Health: Stuck, Members: []MemberStatus{}}
+		for _, node := range membersOf(state, g) {
+			member := MemberStatus{Node: node.Name, State: "unreachable", Voter: true, HasData: slices.Contains(heard, node.Addr)}
+			if member.HasData {
+				member.State = string(etcdgroup.Waiting)
+			}
+			group.Members = append(group.Members, member)
+		}
+		status.Groups = append(status.Groups, group)
+	}
+	return status.Essentials()
 }

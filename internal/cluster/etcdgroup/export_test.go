@@ -356,3 +356,33 @@ func (s *Server) PrepareSnapshot() (save func() error) {
 }
 
 var ChangesBucket = changesBucket
+
+func putting(key string) []byte {
+	write, _ := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: 1}, Put: &pb.PutRequest{Key: []byte(key)}})
+	return write
+}
+
+// AppendWrite adds a write to a stopped member's log, which it does not know to be committed. It comes after all of the others' logs.
+func AppendWrite(dir, key string, others ...string) error {
+	var longest []*raftpb.Entry
+	for _, each := range append(others, dir) {
+		_, entries, err := readEntries(each)
+		if err != nil {
+			return err
+		}
+		if len(longest) == 0 || idOf(entries[len(entries)-1]).compare(idOf(longest[len(longest)-1])) > 0 {
+			longest = entries
+		}
+	}
+	last := longest[len(longest)-1]
+	longest = append(longest, &raftpb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: putting(key)})
+	return editLog(dir, func(log *wal.WAL, state *raftpb.HardState, _ []*raftpb.Entry) error {
+		state.Term = new(max(state.GetTerm(), last.GetTerm()))
+		return log.Save(state, slices.DeleteFunc(longest, func(e *raftpb.Entry) bool { return e.GetIndex() <= state.GetCommit() }))
+	})
+}
+
+// AppendAsLeader has a running leader add a write to its log.
+func (m *Member) AppendAsLeader(ctx context.Context, key string) error {
+	return m.engine.Load().raft.Propose(ctx, putting(key))
+}

@@ -175,18 +175,21 @@ func (s Reports) forkedFrom(p Progress) (addrs []string) {
 	return addrs
 }
 
-// fork returns the two sides, if the best log of the latest history lacks what another has committed.
-func (s Reports) fork() *Rivals {
-	var best Progress
+// bestLog returns the best log of the latest history.
+func (s Reports) bestLog() (best Progress) {
 	for _, report := range s {
-		epoch, bestEpoch := recoveryEpoch(report.Term), recoveryEpoch(best.Term)
-		if epoch > bestEpoch || epoch == bestEpoch && report.Last.compare(best.Last) > 0 {
+		if recoveryEpoch(report.Term) > recoveryEpoch(best.Term) || report.outranks(best) {
 			best = report.Progress
 		}
 	}
-	others := s.forkedFrom(best)
+	return best
+}
+
+// fork returns the two sides, if the best log lacks what another has committed.
+func (s Reports) fork() *Rivals {
+	others := s.forkedFrom(s.bestLog())
 	if len(others) == 0 {
-		return nil
+		return s.unplacedFork()
 	}
 	return &Rivals{s.forkedFrom(s[others[0]].Progress), others}
 }
@@ -202,11 +205,20 @@ func (s Reports) mayHaveForked(addrs []string) bool {
 	for _, report := range s {
 		unheard = unheard || report.Phase == Inspecting
 	}
-	return leader.hasJumped() && (unheard || s.fork() != nil)
+	return leader.hasJumped() && (unheard || s.Rivals() != nil)
 }
 
 // WasResumed reports whether the leader's log has a jump since the last recovery.
 func (s Reports) WasResumed() bool { return s[s.Leader()].hasJumped() }
 
-// hasJumped reports whether the member's log has a jump since the last recovery.
-func (p Progress) hasJumped() bool { return p.Terms.jumpedAfter(recoveryEpoch(p.Term) << electionBits) }
+func (p Progress) hasJumped() bool { return p.lastJump() > 0 }
+
+// lastJump returns the term in which the member's log last jumped, or zero if it has not since the last recovery.
+func (p Progress) lastJump() uint64 {
+	for t := p.Terms; len(t) > 1; t = t[:len(t)-1] {
+		if t[len(t)-2:].jumpedAfter(recoveryEpoch(p.Term) << electionBits) {
+			return t.lastTerm()
+		}
+	}
+	return 0
+}

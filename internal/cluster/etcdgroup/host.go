@@ -41,6 +41,8 @@ type Host struct {
 	Fail func(error)
 	// DiskFailed reports whether the disk has stopped taking writes. It may be replaced before Run.
 	DiskFailed func() bool
+	// NameWrite says what a key holds, and whether a user would miss a write of it. It may be replaced before Run.
+	NameWrite func(g Group, key []byte) (_ Write, matters bool)
 
 	dir    string
 	addr   string
@@ -71,6 +73,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	h := &Host{
 		dir: dir, addr: addr, client: client, server: server, creds: creds, certs: certs,
 		DiskFailed: func() bool { return false },
+		NameWrite:  func(_ Group, key []byte) (Write, bool) { return Write{Name: string(key)}, true },
 		members:    map[Group]*Member{}, called: map[Group]map[string]time.Time{},
 	}
 	h.peers = servePeers(server, addr, h.peerHandler)

@@ -70,6 +70,21 @@ func (p *Progress) readLog(dir string) error {
 	return nil
 }
 
+// readEntries returns the entry of a stopped member's last snapshot, and those after it.
+func readEntries(dir string) (first entryID, _ []*raftpb.Entry, _ error) {
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return entryID{}, nil, err
+	}
+	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
+	if err != nil {
+		return entryID{}, nil, err
+	}
+	defer log.Close()
+	_, _, entries, err := log.ReadAll()
+	return entryID{snapshot.GetTerm(), snapshot.GetIndex()}, entries, err
+}
+
 // lastChangeIn returns the last change of membership among some entries, or zero.
 func lastChangeIn(entries []*raftpb.Entry) (change entryID) {
 	for _, entry := range entries {

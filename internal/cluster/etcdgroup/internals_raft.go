@@ -24,6 +24,7 @@ func (e *engine) interceptMessages(m *Member, how startOptions) {
 	stopped.Stop()
 	guard := &staleAckGuard{
 		Raft: stepper{server, e}, mark: how.mark, interrupt: m.interrupt, keeper: e.keeper, commits: e.commits, mayTake: e.mayTake,
+		hasTail: func() bool { return e.lastEntry().Index > e.public.Sighting().Index },
 	}
 	if how.admitted {
 		guard.admittedIn = how.mark.Term

@@ -45,6 +45,8 @@ type admission struct {
 	KeepDisk bool
 	// Redundant means that the group has all that was ever committed on the applicant's disk.
 	Redundant bool
+	// Log is the leader's, by which the applicant finds any writes of its own that the group lacks.
+	Log Progress `json:",omitzero"`
 	// GroupID is etcd's id of the group, and Version that of the etcd which its members have agreed on.
 	GroupID uint64
 	Version string
@@ -69,7 +71,8 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	if err := e.commitBarrier(ctx); err != nil {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
 	}
-	standing := e.progress().Judge(a.Progress)
+	log := e.progress()
+	standing := log.Judge(a.Progress)
 	if standing == Forked {
 		m.interrupt(errOtherHistory)
 		return admission{}, errOtherHistory
@@ -77,7 +80,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	redundant := standing == Held && e.holds(a)
 	if _, isMember := e.members().at(a.Addr); !isMember {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
-			return admission{Without: e.membership(), Redundant: redundant}, nil
+			return admission{Without: e.membership(), Redundant: redundant, Log: log}, nil
 		}
 		if err := e.addLearner(ctx, a.Addr); err != nil {
 			return admission{}, err
@@ -97,7 +100,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, m.forgetProgress(ctx, e, member)
 	}
 	mark := watermark{term, entryID{term, status.GetCommit()}}
-	verdict := admission{Membership: current, Mark: mark, KeepDisk: keep, Redundant: redundant, GroupID: uint64(e.Cluster().ID())}
+	verdict := admission{Membership: current, Mark: mark, KeepDisk: keep, Redundant: redundant, Log: log, GroupID: uint64(e.Cluster().ID())}
 	if agreed := e.ClusterVersion(); agreed != nil {
 		verdict.Version = version.Cluster(agreed.String())
 	}

@@ -249,6 +249,9 @@ func (m *Member) report() Report {
 	if e.keeper.failed.Load() {                          // Its log may end in entries whose sideloads it could not keep.
 		return Report{Phase: Inspecting, HasServed: report.HasServed}
 	}
+	if e.Lead() == 0 {
+		report.Written = lastWrite(m.dir)
+	}
 	if m.serving.Load() == e {
 		report.Phase, report.Problem, report.Bytes = Serving, "", e.Backend().Size()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string,
 	}
 	survivor, lineage, err := reports.PlanRecovery(keep, epochAt(now))
 	if err == nil {
-		_, err = ask[struct{}](ctx, client, survivor, g, methodRefound, newHistory{lineage, reports.reached()})
+		_, err = ask[struct{}](ctx, client, survivor, g, methodRefound, newHistory{lineage, reports.reached(), reports.HasUnmarkedFork()})
 	}
 	return survivor, err
 }
@@ -83,10 +84,11 @@ func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, 
 	if !s.Stuck() {
 		return "", nil, ErrNotStuck
 	}
-	kept := maps.Clone(s)
+	kept := maps.Clone(s.withoutOverruled())
 	if rivals := s.Rivals(); rivals != nil {
-		maps.DeleteFunc(kept, func(_ string, r Report) bool {
-			return !r.descendsFrom(s[keep].Membership) || r.hasForkedFrom(s[keep].Progress)
+		givenUp := s.unplacedFork().facing(keep)
+		maps.DeleteFunc(kept, func(addr string, r Report) bool {
+			return !r.descendsFrom(s[keep].Membership) || r.hasForkedFrom(s[keep].Progress) || slices.Contains(givenUp, addr)
 		})
 		if kept.Rivals() != nil {
 			return "", nil, rivals
@@ -107,6 +109,18 @@ func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, 
 type newHistory struct {
 	Lineage Lineage
 	Reached Reached
+	// Unmarked is Reports.HasUnmarkedFork.
+	Unmarked bool `json:",omitempty"`
+}
+
+// unmarkedFile has the epoch of the last recovery from this member that ended a fork with no jump.
+func unmarkedFile(dir string) string { return filepath.Join(dir, "unmarked-fork") }
+
+// EndedUnmarkedFork reports whether the last recovery began from this member, and gave up the far side of a fork with no jump.
+// What was copied from that side then looks like a later state of this one.
+func (s *Server) EndedUnmarkedFork() bool {
+	epoch, exists := readChecked[uint64](unmarkedFile(s.e.Cfg.DataDir))
+	return exists && epoch == s.RecoveryEpoch()
 }
 
 // refound has the member start again as the whole group, and waits until it serves.
@@ -114,6 +128,11 @@ func (m *Member) refound(ctx context.Context, next newHistory) (struct{}, error)
 	m.log.Warn("an operator is restarting the group from this member alone")
 	if err := m.reached.add(next.Reached); err != nil {
 		return struct{}{}, err
+	}
+	if next.Unmarked {
+		if err := writeChecked(unmarkedFile(m.dir), next.Lineage.epoch()); err != nil {
+			return struct{}{}, err
+		}
 	}
 	m.refounding.Store(&next.Lineage)
 	defer m.refounding.Store(nil)

@@ -91,7 +91,7 @@ func (m *Member) readDisk() (Report, error) {
 		damage = errors.New("its data differs from what was written")
 	}
 	known, rebuilding := readNote(m.dir)
-	report := Report{Phase: Waiting, Progress: progress, Rebuilding: rebuilding, CutFrom: known.CutFrom}
+	report := Report{Phase: Waiting, Progress: progress, Rebuilding: rebuilding, CutFrom: known.CutFrom, Written: lastWrite(m.dir)}
 	if damage != nil {
 		m.log.Error("this member's files are damaged; it will be copied afresh", "error", damage)
 		damaged.Inc()
@@ -138,6 +138,9 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		how.mark, how.gaps = verdict.Mark, own.Gaps
 	}
 	leaderless := verdict.Step == Start || verdict.Step == StartOnTrust
+	if leaderless && err == nil {
+		err = m.spareLostWrites(reports[m.host.addr].Progress, reports.withoutOverruled().bestLog())
+	}
 	if leaderless && err == nil {
 		err = m.noteRestart(ctx, reports, verdict.Jump)
 	}
@@ -208,13 +211,20 @@ func (m *Member) askAdmission(ctx context.Context, way rpc.Caller, leader string
 		return startOptions{}, fmt.Errorf("asking the leader for admission: %w", err)
 	case verdict.Members == nil && m.plan().has(m.host.addr):
 		return startOptions{}, errors.New("the leader does not expect this node yet")
-	case verdict.Members == nil:
+	case verdict.KeepDisk:
+		if err := m.spareLostWrites(own.Progress, verdict.Log); err != nil {
+			return startOptions{}, err
+		}
+		return startOptions{admitted: true, mark: verdict.Mark, lineage: verdict.Lineage}, m.storeHistory(verdict.Membership)
+	}
+	if err := m.markLostWrites(own.Progress, verdict.Log); err != nil {
+		return startOptions{}, err
+	}
+	if verdict.Members == nil {
 		if err := writeNote(m.dir, verdict.Without); err != nil {
 			return startOptions{}, err
 		}
 		return startOptions{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
-	case verdict.KeepDisk:
-		return startOptions{admitted: true, mark: verdict.Mark, lineage: verdict.Lineage}, m.storeHistory(verdict.Membership)
 	}
 	m.log.Info("taking a fresh copy of the group's data")
 	if err := writeNote(m.dir, verdict.Membership); err != nil {

@@ -57,6 +57,8 @@ type Report struct {
 	CutFrom entryID `json:",omitzero"`
 	// Problem is what keeps it from serving.
 	Problem string `json:",omitempty"`
+	// Written is when it last wrote its log. It says so only while it has no leader.
+	Written time.Time `json:",omitzero"`
 	// Bytes is the size of its database.
 	Bytes int64 `json:",omitempty"`
 }
@@ -86,13 +88,6 @@ func Examine(ctx context.Context, client rpc.Caller, g Group, addrs []string) Re
 // FindLeader returns the address of the first member to claim that it leads, or "".
 func FindLeader(ctx context.Context, client rpc.Caller, g Group, addrs []string) string {
 	return poll(ctx, client, g, addrs, timeouts.Probe, leads).Leader()
-}
-
-// MayHaveForked reports whether a member of a group, or one of some other nodes, may hold committed entries that the group lacks.
-// A pack that no record names may then be named there. A group that has never jumped needs only its leader's answer.
-func MayHaveForked(ctx context.Context, client rpc.Caller, g Group, planned, others []string) bool {
-	neverJumped := func(r Report) bool { return r.Leads && !r.hasJumped() }
-	return poll(ctx, client, g, slices.Concat(planned, others), timeouts.Probe, neverJumped).mayHaveForked(others)
 }
 
 func leads(r Report) bool { return r.Leads }
@@ -180,7 +175,7 @@ func (s Reports) plan() (known Plan) {
 // Matches reports whether the group's members are exactly those planned, and all vote and serve.
 func (s Reports) Matches(plan Plan) bool {
 	members := s[s.Leader()].Members
-	return len(members) == len(plan.Peers) && !slices.ContainsFunc(members, func(member MemberInfo) bool {
+	return len(members) > 0 && len(members) == len(plan.Peers) && !slices.ContainsFunc(members, func(member MemberInfo) bool {
 		return member.Learner || !plan.has(member.Addr) || s[member.Addr].Phase != Serving
 	})
 }

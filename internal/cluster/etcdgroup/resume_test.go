@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // resume has the group go on without one node, once it is stuck for want of that one.
@@ -207,7 +208,7 @@ func TestAMemberThatWasMissingFromASoundResumeKeepsItsDiskHoweverFarTheGroupHasG
 	s.write(2)
 	s.outrunTheLog()
 	mayHaveForked := func() bool {
-		return etcdgroup.MayHaveForked(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), nil)
+		return new(etcdgroup.Doubts).MayHaveForked(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), nil)
 	}
 	if !mayHaveForked() {
 		t.Error("the missing member is known to have nothing of its own")
@@ -316,4 +317,13 @@ func TestARecoveryAfterAResumeIsNoRival(t *testing.T) {
 			s.check(0, 1, 2)
 		})
 	}
+}
+
+func TestAResumeOnAnOldDiskServesEveryAcknowledgedWrite(t *testing.T) {
+	t.Parallel() // The mark would otherwise hold up the other tests.
+	t.Run("marked", func(t *testing.T) {
+		knownbug.Expect(t, "old-majority-out-of-reach", "acknowledged writes")
+		s, resumed := fork{size: 3, lost: 1, since: 1}.part(t, (*story).Stop)
+		s.check(resumed...)
+	})
 }

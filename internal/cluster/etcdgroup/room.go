@@ -12,6 +12,8 @@ const (
 	minFreeBytes = 3 * walSegmentBytes
 	// lastFreeBytes is that room for a member that its group cannot spare. It allows for the next file of a log.
 	lastFreeBytes = walSegmentBytes + 4<<20
+	// newMemberBytes is what a member takes as it starts: two files of its log, and a database.
+	newMemberBytes = 2*walSegmentBytes + 4<<20
 )
 
 var errDiskFull = errors.New("the disk is full")
@@ -19,14 +21,26 @@ var errDiskFull = errors.New("the disk is full")
 func (h *Host) checkRoom() error { return h.checkFree(minFreeBytes) }
 
 func (h *Host) checkFree(bytes uint64) error {
-	var fs syscall.Statfs_t
-	if err := syscall.Statfs(h.dir, &fs); err != nil {
-		return fmt.Errorf("measuring free space: %w", err)
-	}
-	if fs.Bavail*uint64(fs.Bsize) < bytes+h.withheldBytes.Load() {
+	free, err := h.free()
+	if err == nil && free < bytes {
 		return errDiskFull
 	}
-	return nil
+	return err
+}
+
+func (h *Host) free() (bytes uint64, _ error) {
+	var fs syscall.Statfs_t
+	if err := syscall.Statfs(h.dir, &fs); err != nil {
+		return 0, fmt.Errorf("measuring free space: %w", err)
+	}
+	bytes = fs.Bavail * uint64(fs.Bsize)
+	return bytes - min(bytes, h.withheldBytes.Load()), nil
+}
+
+// RoomForMembers returns how many new members the disk could take, with none having to step out.
+func (h *Host) RoomForMembers() int {
+	free, _ := h.free() // A disk that cannot be measured has none.
+	return int((free - min(free, minFreeBytes)) / newMemberBytes)
 }
 
 // leaveFullDisk has the member step out. Disks tend to fill together, and it takes a quorum to read or to delete, so one

@@ -61,7 +61,9 @@ var (
 // A leader admits a member by committing a write without it, which leaves every earlier write on a quorum of the others.
 // With no leader, an acknowledged write may be on one sound disk only, and that may be any disk. So every witness must report.
 // A member that starts without one, on trust or on an operator's word, first jumps to a term of its own (fork.go).
+// A log that lacks what a majority have committed counts as damaged (overruled.go).
 func (s Reports) Decide(self string, excused []string) Verdict {
+	s = s.withoutOverruled()
 	own, leader := s[self], s.Leader()
 	waitFor := func(why error) Verdict { return Verdict{Step: Wait, Why: why} }
 	switch rivals, obstacle := s.Rivals(), s.obstacle(excused); {

@@ -221,7 +221,7 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 // isLeftBehind reports whether the group has a leader that does not count this member, which etcd notices only
 // if it can still reach one of the members it used to know. It is also so if those whom the watermark was
 // taken from are gone, since the member could then vote for no one, or if it waits for the vote of one that has left.
-// And it is so if the group is in a lane of terms that the member cannot enter while it runs.
+// And it is so if the group is in a lane of terms that the member cannot enter while it runs, or if the member's log is overruled.
 func (m *Member) isLeftBehind(ctx context.Context, e *engine) bool {
 	reports := Poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr))
 	leader := reports.Leader()
@@ -229,7 +229,7 @@ func (m *Member) isLeftBehind(ctx context.Context, e *engine) bool {
 	isRemoved := member.ID != uint64(e.MemberID())
 	isInAnotherLane := isJump(reports[leader].Term, e.raft.Status().GetTerm())
 	if leader == "" {
-		isRemoved = reports.unappliedRemoval(m.host.addr).Index > e.public.CommitIndex()
+		isRemoved = reports.unappliedRemoval(m.host.addr).Index > e.public.CommitIndex() || reports.isOverruled(m.host.addr)
 		isInAnotherLane = !e.mayTake(reports.watermark().Term)
 	}
 	return isRemoved || isInAnotherLane || !reports.watermark().reaches(e.sender.mark)

@@ -10,7 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-var errStaleAck = errors.New("the leader believes that it has entries which it has lost")
+var (
+	errStaleAck   = errors.New("the leader believes that it has entries which it has lost")
+	errPassedOver = errors.New("the group was resumed without it, and may lack the end of its log")
+)
 
 // staleAckGuard covers what a rejoin cannot see. An acknowledgement that a member sent before it lost its
 // disk may linger in the network, and reach the leader after the admission. That commits nothing, as the
@@ -26,6 +29,8 @@ type staleAckGuard struct {
 	keeper    *keeper
 	commits   *commits
 	mayTake   func(term uint64) bool
+	// hasTail reports whether the log goes on past the last entry that is known to be committed.
+	hasTail func() bool
 	// admittedIn is the term of the leader that admitted this run, if one did.
 	admittedIn uint64
 	// ignored is the ID of a leader that is being replaced for its slowness.
@@ -57,6 +62,9 @@ func (g *staleAckGuard) accept(m *raftpb.Message) bool {
 		return false
 	case g.isSettled(m):
 	case m.GetType() == raftpb.MsgReadIndexResp: // It would answer from its own side.
+		return false
+	case isLeaders && !g.mayTake(m.GetTerm()) && g.hasTail(): // The rejoin spares what the jump has passed over (lost_writes.go).
+		g.interrupt(errPassedOver)
 		return false
 	case g.commits.wouldSplice(m):
 		g.interrupt(errForked)

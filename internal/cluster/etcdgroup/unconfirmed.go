@@ -13,11 +13,14 @@ import (
 
 // Releases up to 0.4 kept no Terms, and resumed a group without a jump. So a disk of theirs may be one side of a fork that no
 // leader can judge. Such a disk is marked as unconfirmed until its data has matched another member's. Until then it is never
-// deleted or overwritten, but set aside with its mark, and the node's status says so.
+// deleted or overwritten, but set aside with its mark, and the node's status says so. So is a disk with lost writes.
 
 func unconfirmedMark(dir string) string { return filepath.Join(dir, "unconfirmed") }
 
 func markUnconfirmed(dir string) error {
+	if isUnconfirmed(dir) { // It may list lost writes.
+		return nil
+	}
 	return errors.Join(os.WriteFile(unconfirmedMark(dir), nil, 0o600), syncFolders(dir))
 }
 
@@ -56,4 +59,15 @@ func (h *Host) Unconfirmed() (folders []string) {
 		}
 	}
 	return folders
+}
+
+// LostWrites returns what the mark of each such folder lists, if it lists anything.
+func (h *Host) LostWrites(folders []string) map[string]LostWrites {
+	listed := map[string]LostWrites{}
+	for _, folder := range folders {
+		if lost, _ := readChecked[*LostWrites](unconfirmedMark(filepath.Join(h.dir, folder))); lost != nil {
+			listed[folder] = *lost
+		}
+	}
+	return listed
 }

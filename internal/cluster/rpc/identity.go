@@ -21,6 +21,8 @@ const identifyName = "identify." + ServerName
 type Identity struct {
 	// Cluster is empty while a node with a new folder is finding out which cluster is its own.
 	Cluster string
+	// Withheld means that the node has a cluster, and does not say which until it may migrate its folder.
+	Withheld bool
 	// Founding means that, as far as this node knows, the cluster's catalog group has yet to run.
 	Founding bool
 	// Addr is the advertised address, which names a node for life. A server that claims none, as in a
@@ -37,6 +39,9 @@ func (id Identity) uri() *url.URL {
 		"cluster": {id.Cluster}, "founding": {strconv.FormatBool(id.Founding)}, "addr": {id.Addr},
 		"format": {strconv.Itoa(id.Format)}, "newest": {strconv.Itoa(id.NewestFormat)},
 	}
+	if id.Withheld {
+		fields.Set("withheld", "true")
+	}
 	return &url.URL{Scheme: "coppice", Host: ServerName, RawQuery: fields.Encode()}
 }
 
@@ -51,6 +56,7 @@ func identityOn(certificate *x509.Certificate) Identity {
 	}
 	fields := certificate.URIs[0].Query()
 	id := Identity{Cluster: fields.Get("cluster"), Founding: fields.Get("founding") == "true", Addr: fields.Get("addr")}
+	id.Withheld = fields.Has("withheld")
 	id.Format, _ = strconv.Atoi(fields.Get("format"))
 	id.NewestFormat, _ = strconv.Atoi(fields.Get("newest"))
 	return id

@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+)
+
+// A group that was resumed on an old disk has forked from a missing node, whose history an operator may yet choose to keep.
+// Until that node has been heard or removed, the cluster does nothing that the choice could not undo: it adds no shard, moves
+// no slot and purges no repository. Nodes still join and members still move, since the missing node may need a successor.
+
+// MayHaveForked reports whether some node may have changes that a group has gone on without. It asks the suspects, and every
+// node that may have had a member. A dead node's members are replaced after a while, but only an operator gives up what it has.
+func (a *Agent) MayHaveForked(ctx context.Context, g etcdgroup.Group, suspects []cluster.NodeID) bool {
+	state := a.State()
+	var everyone []string
+	for _, id := range suspects {
+		everyone = append(everyone, state.Nodes[id].Addr)
+	}
+	for _, node := range state.Staying(cluster.RoleRefs) {
+		everyone = append(everyone, node.Addr)
+	}
+	return a.doubts.MayHaveForked(ctx, a.anyWay(), g, a.plan(state, g).Addrs(), everyone)
+}
+
+// AnyMayHaveForked is MayHaveForked for the catalog group and every shard.
+func (a *Agent) AnyMayHaveForked(ctx context.Context) bool {
+	// As a rule all groups are resumed together, so this one spares the rest their calls.
+	if a.MayHaveForked(ctx, etcdgroup.Catalog, nil) {
+		return true
+	}
+	var found atomic.Bool
+	forEach(foundedShards(a.State()), func(_ int, shard cluster.ShardID) {
+		if !found.Load() && a.MayHaveForked(ctx, shard, nil) {
+			found.Store(true)
+		}
+	})
+	return found.Load()
+}
+
+// adviseOnHolds says what MayHaveForked costs, and how to end that.
+func adviseOnHolds(state *cluster.State, status Status) (advice []string) {
+	if !slices.ContainsFunc(status.Groups, func(g GroupStatus) bool { return g.wasResumed }) {
+		return nil
+	}
+	for _, listed := range status.Nodes {
+		node := state.Nodes[listed.ID]
+		isSilent := listed.State == "unreachable" || listed.State == "dead"
+		if isSilent && node.Roles.Has(cluster.RoleRefs) && !node.Leaving {
+			advice = append(advice, fmt.Sprintf("%s may have pushes that a resume went on without. Until it answers, packs that only it "+
+				"may name are kept, no slots move, and no deleted repository is purged. "+
+				"If it is gone for good, run `coppice node remove %[1]s`.", node.Name))
+		}
+	}
+	return advice
+}
+
+// NameWrite is etcdgroup.Host.NameWrite for the catalog group. A change with no row only advances the epoch.
+func NameWrite(key []byte) (_ etcdgroup.Write, matters bool) {
+	row, isRow := strings.CutPrefix(string(key), rowPrefix)
+	switch {
+	case strings.HasPrefix(row, repoPrefix):
+		return etcdgroup.Write{Name: "the policy of " + strings.TrimPrefix(row, repoPrefix)}, isRow
+	case strings.HasPrefix(row, credentialPrefix):
+		return etcdgroup.Write{Name: "credentials"}, isRow
+	}
+	return etcdgroup.Write{Name: "nodes or settings"}, isRow
+}
+
+// noteSetAside names each folder on a node that may have the only copy of some acknowledged changes.
+func (s *Status) noteSetAside(state *cluster.State, node cluster.Node, reply *pong) {
+	for _, folder := range reply.Unconfirmed {
+		lost, isListed := reply.LostWrites[folder]
+		if !isListed {
+			s.note(Healthy, "%s has set aside groups/%s, from before the upgrade. If a resume ran without it under 0.4 while another node's "+
+				"disk was old, the changes that only it had are lost, and must be made again. Delete that folder to end this warning.",
+				node.Name, folder)
+			continue
+		}
+		s.notePrivately(Healthy, "%s has set aside groups/%s, which has changes that the cluster went on without: %s. If a machine was "+
+			"rolled back, they may have been acknowledged, so have them pushed or made again. Delete that folder to end this warning.",
+			node.Name, folder, describeWrites(state, lost))
+	}
+}
+
+func describeWrites(state *cluster.State, lost etcdgroup.LostWrites) string {
+	var names []string
+	for _, write := range lost.Writes {
+		switch repo := state.RepoByID(cluster.RepoID(write.Repo)); {
+		case write.Repo == 0:
+			names = append(names, write.Name)
+		case repo == nil:
+			names = append(names, write.Name+" in a repository that is gone")
+		default:
+			names = append(names, write.Name+" in "+repo.Name)
+		}
+	}
+	if lost.More {
+		names = append(names, "some that it cannot list")
+	}
+	return list(names, "and")
+}
+
+// requireShards refuses to keep the catalog of the node at keep, if slots have left one of its shards for one that it lacks. Nothing
+// would then be served. A shard that has two histories itself can still be kept from before the move.
+func (a *Agent) requireShards(ctx context.Context, heads map[string]head, keep string) error {
+	if _, hasCopy := heads[keep]; !hasCopy {
+		return nil
+	}
+	kept, err := a.takeCopy(ctx, keep, heads[keep])
+	if err != nil {
+		return err
+	}
+	seen := map[head]bool{}
+	for addr, at := range heads {
+		isSameHistory := at == heads[keep] || at.isLaterThan(heads[keep]) || heads[keep].isLaterThan(at)
+		if isSameHistory || seen[at] {
+			continue
+		}
+		seen[at] = true
+		other, err := a.takeCopy(ctx, addr, at)
+		if err != nil {
+			return err
+		}
+		if stranded := a.strandedSlots(ctx, kept.State(), other.State()); stranded > 0 {
+			return refusef("the catalog on %s lacks the shards to which %d slots have since moved, so nothing could be served; "+
+				"keep the catalog on %s instead", nameAt(other.State(), keep), stranded, nameAt(other.State(), addr))
+		}
+	}
+	return nil
+}
+
+func (a *Agent) strandedSlots(ctx context.Context, kept, other *cluster.State) (count int) {
+	polled := map[cluster.ShardID]etcdgroup.Reports{}
+	reportsOf := func(id cluster.ShardID) etcdgroup.Reports {
+		if polled[id] == nil {
+			polled[id] = etcdgroup.Poll(ctx, a.cfg.Client, id, slices.Concat(a.plan(kept, id).Addrs(), a.plan(other, id).Addrs()))
+		}
+		return polled[id]
+	}
+	for slot, to := range other.Owners {
+		_, isKnown := kept.Shards[to]
+		from := kept.Owners[slot]
+		if hasMoved := !isKnown && from != 0; hasMoved && reportsOf(to).Leader() != "" && reportsOf(from).Rivals() == nil {
+			count++
+		}
+	}
+	return count
+}
