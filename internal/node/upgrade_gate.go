@@ -144,7 +144,7 @@ func (g *upgradeGate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	asksRecovery := r.Method == http.MethodPost && r.URL.Path == "/api/v1/groups/catalog/recover"
 	switch {
 	case asksStatus && g.isAdmin(r):
-		advice := fmt.Sprintf("The cluster is being migrated, but %s has yet to begin: %s.", g.cfg.Name, g.describe())
+		advice := fmt.Sprintf("%s has yet to begin the upgrade: %s.", g.cfg.Name, g.describe())
 		answer(http.StatusOK, catalog.StatusBeforeStart(g.cached.State(), *g.heard.Load(), advice))
 	case asksRecovery && g.hasRecoveryKey(r):
 		slog.Warn("an operator has had this node migrate its folder without a majority")

@@ -209,7 +209,7 @@ func TestAMigrationIsResumedWithoutANodeWhichLaterJoins(t *testing.T) {
 	})
 }
 
-// To the early node, peers that are off are the same as a network that is not up yet. The second time they are lost.
+// To the early node, peers that are off are the same as a network that is not up yet. The second time they stay off for long.
 func TestOneNodeThatIsUpgradedEarlyChangesNothingUntilAnOperatorRecovers(t *testing.T) {
 	t.Parallel()
 	old, err := devcluster.ReleaseBinary(release4)
@@ -220,6 +220,7 @@ func TestOneNodeThatIsUpgradedEarlyChangesNothingUntilAnOperatorRecovers(t *test
 	s.Cluster = devcluster.StartProgram(t, old, "--drain=0s")
 	author, early := gittest.New(t), s.Nodes[0]
 	tip := s.pushTo(0, author)
+	s.restartWith(early) // Once it is ready, it has that push.
 	s.must(early.Stop())
 	s.cutPower(s.others(early)...)
 	before := s.contents(early.Dir)
@@ -246,10 +247,8 @@ func TestOneNodeThatIsUpgradedEarlyChangesNothingUntilAnOperatorRecovers(t *test
 	s.awaitAdvice("is waiting for the data of")
 	s.awaitStatus("every group to wait", stuck)
 	s.coppice(recovery...)
-	s.await("the refs to be served", func() bool {
-		listed, _ := author.Try(nil, "ls-remote", s.GitURL(0, "author", devcluster.Repo))
-		return strings.Contains(string(listed), tip)
-	})
+	s.restart(s.others(early)...)
+	s.requireTrunk(author, tip, 0, 1, 2)
 }
 
 func TestASecretThatAnEarlierReleaseReadWithStrayBytesKeepsItsTokenAndHostKey(t *testing.T) {

@@ -386,3 +386,9 @@ func AppendWrite(dir, key string, others ...string) error {
 func (m *Member) AppendAsLeader(ctx context.Context, key string) error {
 	return m.engine.Load().raft.Propose(ctx, putting(key))
 }
+
+// Refound is a recovery's request, which has heard of a term.
+func (m *Member) Refound(ctx context.Context, heardOf uint64) error {
+	_, err := m.refound(ctx, newHistory{Reached: Reached{0: heardOf}})
+	return err
+}

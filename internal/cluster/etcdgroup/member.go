@@ -39,7 +39,7 @@ type Member struct {
 	// retiring is set while a member that must go makes sure that the others can spare it, and then until it has stopped.
 	retiring atomic.Bool
 	// refounding asks the next rejoin to start this member as the whole group, in a new history.
-	refounding atomic.Pointer[Lineage]
+	refounding atomic.Pointer[newHistory]
 	// excused has the addresses without which the member may resume, for as long as an operator's request lasts.
 	excused atomic.Pointer[[]string]
 	// rivalsLeader is set while the rejoin finds a leader of a rival history.

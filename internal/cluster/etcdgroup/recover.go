@@ -123,18 +123,29 @@ func (s *Server) EndedUnmarkedFork() bool {
 	return exists && epoch == s.RecoveryEpoch()
 }
 
-// refound has the member start again as the whole group, and waits until it serves.
-func (m *Member) refound(ctx context.Context, next newHistory) (struct{}, error) {
-	m.log.Warn("an operator is restarting the group from this member alone")
+// begin is the rejoin's part of a recovery. Nothing is stored before then: a member that had only heard what its rivals reached
+// would no longer take them for rivals, and could start as it was.
+func (m *Member) begin(next newHistory) error {
 	if err := m.reached.add(next.Reached); err != nil {
-		return struct{}{}, err
+		return err
+	}
+	if own := m.setPhase(Entering, nil); len(own.Gaps) > 0 {
+		if err := m.cutGap(own, own.Gaps[0]); err != nil {
+			return err
+		}
 	}
 	if next.Unmarked {
 		if err := writeChecked(unmarkedFile(m.dir), next.Lineage.epoch()); err != nil {
-			return struct{}{}, err
+			return err
 		}
 	}
-	m.refounding.Store(&next.Lineage)
+	return beginRecoveryEpoch(m.dir, next.Lineage)
+}
+
+// refound has the member start again as the whole group, and waits until it serves.
+func (m *Member) refound(ctx context.Context, next newHistory) (struct{}, error) {
+	m.log.Warn("an operator is restarting the group from this member alone")
+	m.refounding.Store(&next)
 	defer m.refounding.Store(nil)
 	for m.refounding.Load() != nil && wait.For(ctx, minRejoinPause) {
 		switch e := m.engine.Load(); {

@@ -387,3 +387,15 @@ func (s *story) awaitRivals(kept ...int) {
 		return len(reports) == 3 && reports.Stuck() && reports.Rivals() != nil
 	})
 }
+
+// What a member has heard of its rivals decides whether it may start. So that must change only as its new history begins.
+func TestARecoveryThatDoesNotBeginLeavesNoTrace(t *testing.T) {
+	const far = 1 << 20
+	s := begin(t, 1)
+	if err := s.Nodes[0].Member.Refound(t.Context(), far); !errors.Is(err, etcdgroup.ErrNotStuck) {
+		t.Fatalf("to recover a group that runs gives %v", err)
+	}
+	if reached := s.reports(0)[s.Nodes[0].Addr].Reached; reached[0] == far {
+		t.Errorf("it has stored %v", reached)
+	}
+}

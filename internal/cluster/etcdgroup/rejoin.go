@@ -37,13 +37,8 @@ func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	m.trustedSince = time.Time{}
 	defer m.rivalsLeader.Store(false)
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
-		if lineage := m.refounding.Swap(nil); lineage != nil {
-			if own := m.setPhase(Entering, nil); len(own.Gaps) > 0 {
-				if err := m.cutGap(own, own.Gaps[0]); err != nil {
-					return startOptions{}, err
-				}
-			}
-			return startOptions{alone: true, lineage: *lineage}, beginRecoveryEpoch(m.dir, *lineage)
+		if next := m.refounding.Swap(nil); next != nil {
+			return startOptions{alone: true, lineage: next.Lineage}, m.begin(*next)
 		}
 		how, err := m.tryRejoin(ctx)
 		if err == nil || errors.Is(err, errRemoved) {
