@@ -11,25 +11,43 @@ SEED           ?= 1
 ONLY           ?= twenty-four nine six-machines five-replicas bucket three usual-limits trust-disks disasters-six disasters-grace disasters \
                   both-formats-disasters wear rot stories fleet outages lying-bucket one-zone misleading cramped cached both-formats
 
-.PHONY: build test test-units test-model test-simulation lint format long faults simulate simulate-bugs promises differential fuzz programs help
+.PHONY: build test test-stages test-summary test-scenarios test-clusters test-units test-model test-simulation lint format long faults simulate simulate-bugs promises differential fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
 
 # End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
 RACE_TEST := GORACE=atexit_sleep_ms=0 go test -race -count=1 -timeout=60m
-# Most packages run a cluster for each core that they see. So each is shown only its share, or their elections starve.
+# Most packages run a test for each core that they see, so each is shown only its share. Clusters lease their cores besides.
 SHARED_TEST := GOMAXPROCS=$(shell echo $$(($(CORES) / $(PACKAGES_AT_ONCE)))) $(RACE_TEST) -p $(PACKAGES_AT_ONCE)
 # The SERIAL ones are long but use one core, so they run beside the others, in two halves. The LONGEST start first.
 SERIAL  := $(addprefix internal/,maintain server/gateway service/fetch service/push service/mergequeue)
-LONGEST := $(addprefix test/,operations faults scenarios attacks differential)
+LONGEST := $(addprefix test/,operations faults attacks differential)
+
+# A cluster's test that fails keeps its logs and stacks here.
+export COPPICE_FAILURES := $(abspath bin/failures)
 
 test: lint programs ## Lint, then run every test with the race detector.
 	go list -race -export -test ./... >/dev/null # These two compile on every core, so no test runs beside them.
 	go run -race ./test/devcluster/prebuild
+	rm -rf bin/failures
+	bash -o pipefail -c '$(MAKE) test-stages 2>&1 | tee bin/test.log' || { $(MAKE) -s test-summary; exit 1; }
+
+# Output is often kept only by its end, so that says what failed, and why.
+test-summary:
+	echo; echo 'In short:'; grep -E '^ *--- FAIL|^FAIL.|^panic: ' bin/test.log | head -40
+	cat bin/failures/*/summary 2>/dev/null | tail -40
+
+test-stages:
 	$(MAKE) -j5 test-serial-run test-serial-skip test-units test-model test-simulation
-	$(SHARED_TEST) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v -e /test/model -e '/test/simulation$$')
+	$(MAKE) -j2 test-scenarios test-clusters
 	go test -count=1 -p 1 -run=TheCostOfAPush ./test/scenarios ./test/load # Alone, since a starved command outlasts caches, and makes more calls.
+
+test-scenarios: # As many scripts as there are cores crowd one cluster.
+	$(RACE_TEST) -skip=TheCostOfAPush ./test/scenarios
+
+test-clusters:
+	$(SHARED_TEST) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v -e /test/model -e /test/scenarios -e '/test/simulation$$')
 
 test-serial-%:
 	$(RACE_TEST) -$*='[a-m]$$' $(SERIAL:%=./%)

@@ -233,7 +233,7 @@ func (a attack) stage(t testing.TB, c *devcluster.Cluster, scale int) (b *bystan
 }
 
 func TestBystandersPushBesideEveryAttack(t *testing.T) {
-	c, chosen := devcluster.Start(t), attacks
+	c, chosen := devcluster.StartOn(t, 8), attacks
 	if os.Getenv("COPPICE_LONG") != "" {
 		chosen = slices.Concat(attacks, longAttacks)
 	}

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // Repo is the repository that every cluster starts with.
@@ -32,8 +33,10 @@ type Cluster struct {
 
 	scratch string // holds the cluster's folder, logs and race reports
 	port    int
+	cores   []int // nil if it may run on any
 	flags   []string
 	dev     *process
+	waits   *waits
 }
 
 // Start runs `coppice dev` with the given extra flags, such as "--nodes=9", until the test ends.
@@ -42,13 +45,28 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	return StartProgram(t, "", flags...)
 }
 
+// StartOn is Start for a cluster that needs more cores than its nodes would be given, since many clients use it at once.
+func StartOn(t testing.TB, cores int, flags ...string) *Cluster {
+	t.Helper()
+	leaseCores(t, cores)
+	return Start(t, flags...)
+}
+
 // StartProgram is Start with another binary than the one under test.
 func StartProgram(t testing.TB, program string, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{Program: program, scratch: t.TempDir(), port: ReservePorts(t), flags: flags}
+	c := &Cluster{Program: program, scratch: t.TempDir(), flags: flags}
+	if _, err := c.program(); err != nil { // It may have to be built, which needs no lease.
+		t.Fatal(err)
+	}
+	c.cores, c.port = leaseCores(t, coresFor(nodesOf(flags))), ReservePorts(t)
+	c.waits = &waits{pids: map[string]int{}}
+	go c.waits.record(t.Context())
+	began := time.Now()
 	t.Cleanup(func() {
+		c.reportRaces(t)
+		c.testify(t, began)
 		c.kill()
-		c.report(t)
 	})
 	if err := c.Resume(); err != nil {
 		t.Fatal(err)
@@ -77,7 +95,7 @@ func (c *Cluster) Resume() error {
 		return err
 	}
 	command := []string{binary, "dev", "--dir", c.Dir(), "--port", strconv.Itoa(c.port)}
-	if c.dev, err = spawn(c.scratch, "dev", append(command, c.flags...)); err != nil {
+	if c.dev, err = c.spawn("dev", append(command, c.flags...)); err != nil {
 		return err
 	}
 	var text []byte
@@ -93,7 +111,8 @@ func (c *Cluster) Resume() error {
 		return fmt.Errorf("reading %s: %w", manifest, err)
 	}
 	for _, n := range c.Nodes {
-		n.scratch = c.scratch
+		n.cluster = c
+		c.waits.follow(n.Name, n.PID)
 		err = errors.Join(err, n.AwaitReady())
 	}
 	return err
@@ -150,20 +169,13 @@ func (c *Cluster) kill() {
 	}
 }
 
-// report fails the test if a node met a data race, and shows the end of each log if it has failed.
-func (c *Cluster) report(t testing.TB) {
-	const tailBytes = 4 << 10
+// reportRaces fails the test if a node has met a data race.
+func (c *Cluster) reportRaces(t testing.TB) {
+	const shownBytes = 8 << 10
 	races, _ := filepath.Glob(filepath.Join(c.scratch, "race.*"))
 	for _, path := range races {
 		text, _ := os.ReadFile(path)
-		t.Errorf("a node met a data race:\n%s", text[:min(len(text), 2*tailBytes)])
-	}
-	if !t.Failed() {
-		return
-	}
-	for _, path := range c.logFiles() {
-		text, _ := os.ReadFile(path)
-		t.Logf("%s ends:\n%s", path, text[max(0, len(text)-tailBytes):])
+		t.Errorf("a node met a data race:\n%s", text[:min(len(text), shownBytes)])
 	}
 }
 
@@ -194,7 +206,7 @@ func (c *Cluster) AddNode(flags ...string) (*Node, error) {
 	i := len(c.Nodes)
 	name := fmt.Sprint("n", i+1)
 	http := fmt.Sprint("127.0.0.1:", c.port+i)
-	n := &Node{Name: name, URL: "http://" + http, Dir: filepath.Join(c.Dir(), name), scratch: c.scratch}
+	n := &Node{Name: name, URL: "http://" + http, Dir: filepath.Join(c.Dir(), name), cluster: c}
 	// Of a flag that is given twice, the last counts.
 	n.Command = append(slices.Clone(c.Nodes[i%min(i, 3)].Command), "--name", name, "--dir", n.Dir,
 		"--http", http, "--listen", fmt.Sprint("127.0.0.1:", c.port+blockPorts/2+i), "--ssh=")

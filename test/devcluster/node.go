@@ -18,7 +18,7 @@ type Node struct {
 	// ClockOffset is how wrong the node's wall clock is, from its next Restart on.
 	ClockOffset time.Duration `json:"-"`
 
-	scratch string
+	cluster *Cluster
 }
 
 // Signal sends a signal to the node: SIGSTOP and SIGCONT pause and resume it.
@@ -49,9 +49,10 @@ func (n *Node) end(signal syscall.Signal) error {
 // Restart runs the command of a node that is down. It does not wait, because a node may need others
 // to return before it is ready.
 func (n *Node) Restart() error {
-	p, err := spawn(n.scratch, n.Name, n.Command, ClockEnv(n.ClockOffset))
+	p, err := n.cluster.spawn(n.Name, n.Command, ClockEnv(n.ClockOffset))
 	if err == nil {
 		n.PID = p.Pid
+		n.cluster.waits.follow(n.Name, n.PID)
 	}
 	return err
 }

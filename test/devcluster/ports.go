@@ -23,6 +23,7 @@ const (
 // the block until the test ends, so that no other test takes the ports of a node that is down.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
+	leaseCores(t, coresFor(3)) // A test that starts its nodes itself is counted too, though they may run anywhere.
 	for deadline := time.Now().Add(10 * timeout); time.Now().Before(deadline); time.Sleep(time.Second) {
 		for port := firstPort; port < lastPort; port += blockPorts {
 			file, err := lock(fmt.Sprintf(portLockPath, port), syscall.LOCK_NB)

@@ -64,7 +64,7 @@ func (c configuration) start(t *testing.T) *devcluster.Cluster {
 		recent.Use(t)
 	}
 	t.Setenv(limit.TinyVariable, map[bool]string{true: "1"}[c.tiny])
-	return devcluster.Start(t, fmt.Sprint("--nodes=", c.nodes), "--grace="+grace.String())
+	return devcluster.StartOn(t, 6, fmt.Sprint("--nodes=", c.nodes), "--grace="+grace.String())
 }
 
 func named(names ...string) []configuration {

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"coppice.dev/coppice/internal/client/bench"
 )
 
 func init() {
@@ -22,6 +25,7 @@ func init() {
 	commands["served"] = served
 	commands["unserved"] = unserved
 	commands["verify"] = verify
+	commands["stock"] = stock
 }
 
 func run(ts *testscript.TestScript, negated bool, program string, args []string) {
@@ -79,6 +83,16 @@ func random(ts *testscript.TestScript, _ bool, args []string) {
 // capture NAME sets a variable to what the last command printed.
 func capture(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile("stdout")))
+}
+
+// stock serves a new repository, demo.git, with Git's own HTTP server at $STOCK. A push with options must be compared with that:
+// over file://, one that has nothing to send still writes them, and now and then dies of SIGPIPE.
+func stock(ts *testscript.TestScript, _ bool, _ []string) {
+	handler, err := bench.Stock(ts.MkAbs("."), "token")
+	ts.Check(err)
+	server := httptest.NewServer(handler)
+	ts.Defer(server.Close)
+	ts.Setenv("STOCK", strings.Replace(server.URL, "://", "://alice:token@", 1)+"/demo.git")
 }
 
 // served REF REVISION|nothing checks what every running node shows for a ref.

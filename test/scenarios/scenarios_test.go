@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -46,7 +47,7 @@ var commands = map[string]func(ts *testscript.TestScript, negated bool, args []s
 
 // TestScripts runs every script. COPPICE_SCRIPT_FORMAT=sha256 has them all make their repositories with that hash.
 func TestScripts(t *testing.T) {
-	runScripts(t, testscript.Params{Dir: "testdata"}, cmp.Or(os.Getenv("COPPICE_SCRIPT_FORMAT"), "sha1"))
+	runScripts(t, testscript.Params{Dir: "testdata"}, cmp.Or(os.Getenv("COPPICE_SCRIPT_FORMAT"), "sha1"), 12)
 }
 
 // TestSHA256 runs again a script for each part of the server that stores, parses or makes ids.
@@ -56,13 +57,16 @@ func TestSHA256(t *testing.T) {
 		landing-as-git mirror-both-ways ref-log ref-restore revised-changes ssh`) {
 		files = append(files, filepath.Join("testdata", name+".txtar"))
 	}
-	runScripts(t, testscript.Params{Files: files}, "sha256")
+	runScripts(t, testscript.Params{Files: files}, "sha256", 5)
 }
 
-// runScripts gives each script a new repository on one shared cluster.
-func runScripts(t *testing.T, scripts testscript.Params, format string) {
+// runScripts gives each script a new repository on one shared cluster, which has so many cores.
+func runScripts(t *testing.T, scripts testscript.Params, format string, cores int) {
 	t.Parallel()
-	shared := devcluster.Start(t)
+	if strings.Contains(flag.Lookup("test.run").Value.String(), "/") { // Some were chosen, as one with a known bug is in a process of its own.
+		cores = 3
+	}
+	shared := devcluster.StartOn(t, cores)
 	bin := boundedGit(t)
 	binary, err := devcluster.Binary()
 	if err != nil {
@@ -75,6 +79,7 @@ func runScripts(t *testing.T, scripts testscript.Params, format string) {
 		Setup: func(env *testscript.Env) error {
 			w := &world{t: env.T().(scriptT).T, cluster: shared, repo: fmt.Sprint("repo", repos.Add(1))}
 			env.Values[worldKey{}] = w
+			shared.Witness(w.t)
 			env.Vars = append(append(env.Vars, gitEnv...), devcluster.QuickExit)
 			// With no keys, the S3 client would ask the machine's metadata service for some.
 			env.Vars = append(env.Vars, "AWS_EC2_METADATA_DISABLED=true",

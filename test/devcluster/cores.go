@@ -1,0 +1,90 @@
+package devcluster
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Nodes judge each other by the clock, and most tests allow no request to fail. So a cluster that shares its cores with a
+// busy one is rightly called dead, and its test fails for no fault of its own. Each cluster therefore leases some cores, by file
+// locks that all packages share, and its nodes run only there. See journal/leases-on-cores.md.
+
+const (
+	coreLockPath = "/tmp/coppice-core-%d.lock"
+	// The holder of the turn's lock gathers its cores one by one, so that a large lease is not starved by small ones.
+	turnLockPath = "/tmp/coppice-cores-from-%d.lock"
+
+	// A machine with under minLeasedCores is not divided. `make test` runs few tests at once there.
+	minLeasedCores = 8
+	// leaseTimeout ends a wait for tests that are themselves waiting. The cluster then runs on any core.
+	leaseTimeout = 10 * time.Minute
+	leasePoll    = 50 * time.Millisecond
+
+	// noLeasesVariable lets clusters run on any core. They then start at once, and get more of a machine that is busy with other
+	// work than tests. It is off because they can starve each other. Set it while a build runs beside them.
+	noLeasesVariable = "COPPICE_NO_LEASES"
+)
+
+// coresFor is the usual lease of a cluster. Most use a fraction of that, and those with a closed loop of clients all of it.
+func coresFor(nodes int) int { return max(2, min(nodes, 2+nodes/2)) }
+
+// leases holds the cores of each of this process's tests that has some.
+var leases sync.Map
+
+// leaseCores waits for some cores, and keeps them until the test ends. It returns nil if the test may run anywhere. A
+// second cluster of a test shares the first one's cores, since two tests that each waited for more would wait for ever.
+func leaseCores(t testing.TB, count int) []int {
+	machine := usableCores()
+	if len(machine) < minLeasedCores || os.Getenv(noLeasesVariable) != "" {
+		return nil
+	}
+	if held, ok := leases.Load(t); ok {
+		return held.([]int)
+	}
+	count = min(count, len(machine)*3/8) // Two of the largest still leave room for their own subtests.
+	deadline := time.Now().Add(leaseTimeout)
+	turn := awaitLock(deadline, fmt.Sprintf(turnLockPath, machine[0]))
+	defer turn.Close()
+	var cores []int
+	for ; turn != nil && time.Now().Before(deadline); time.Sleep(leasePoll) {
+		for _, core := range machine {
+			if file, err := lock(fmt.Sprintf(coreLockPath, core), syscall.LOCK_NB); err == nil { // It fails for the test's own too.
+				cores = append(cores, core)
+				t.Cleanup(func() { file.Close() })
+			}
+			if len(cores) == count {
+				leases.Store(t, cores)
+				t.Cleanup(func() { leases.Delete(t) })
+				return cores
+			}
+		}
+	}
+	t.Logf("only %d of %d cores came free, so the cluster runs on any", len(cores), count)
+	return nil
+}
+
+// awaitLock returns nil if the lock is still another's at the deadline.
+func awaitLock(deadline time.Time, path string) *os.File {
+	for ; time.Now().Before(deadline); time.Sleep(leasePoll) {
+		if file, err := lock(path, syscall.LOCK_NB); err == nil {
+			return file
+		}
+	}
+	return nil
+}
+
+// nodesOf returns how many nodes some flags of `coppice dev` ask for.
+func nodesOf(flags []string) int {
+	nodes := 3
+	for _, flag := range flags {
+		if count, ok := strings.CutPrefix(flag, "--nodes="); ok {
+			_, _ = fmt.Sscan(count, &nodes) // The program refuses what is no number.
+		}
+	}
+	return nodes
+}
