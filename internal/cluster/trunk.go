@@ -97,12 +97,10 @@ func (r *Repo) EndTrunkTerm(now time.Time) {
 	r.TrunkTerms = all[max(len(all)-maxFormerTrunks, 0):]
 }
 
-// TimeToLive returns how long a ref may be idle, or zero if it never expires. Trunk does not, and a former trunk does only by
-// a rule for its very name.
+// TimeToLive returns how long a ref may be idle, or zero if it never expires. No ref that is or has been trunk does.
 func (r *Repo) TimeToLive(ref string) time.Duration {
 	rule := r.RuleFor(ref)
-	isSpared := r.HasBeenTrunk(ref) && rule.Refs != Pattern(ref)
-	if ref == r.Trunk || rule.NoDelete || isSpared {
+	if r.HasBeenTrunk(ref) || rule.NoDelete {
 		return 0
 	}
 	return rule.TTL

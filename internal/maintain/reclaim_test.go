@@ -139,15 +139,18 @@ func TestBranchesExpireUnlessTheyArePushedTo(t *testing.T) {
 	})
 }
 
-func TestAFormerTrunkExpiresOnlyByARuleForItsOwnName(t *testing.T) {
+func TestAFormerTrunkNeverExpires(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const ref, ttl = "refs/heads/old", time.Minute
 		w.grow(ref, 1)
 		time.Sleep(2 * ttl)
-		for refs, want := range map[cluster.Pattern]bool{"refs/heads/*": false, ref: true} {
+		for _, refs := range []cluster.Pattern{"refs/heads/*", ref} {
 			repo := &cluster.Repo{Name: "demo", FormerTrunks: []string{ref}, Rules: []cluster.Rule{{Refs: refs, TTL: ttl}}}
-			if expired(repo, w.Record(ref)) != want {
-				t.Errorf("under a rule for %s, it should have expired: %t", refs, want)
+			if expired(repo, w.Record(ref)) {
+				t.Errorf("it has expired under a rule for %s", refs)
+			}
+			if repo.FormerTrunks = nil; !expired(repo, w.Record(ref)) {
+				t.Errorf("another branch has not expired under a rule for %s", refs)
 			}
 		}
 	})

@@ -13,5 +13,6 @@ trunk in the expiry itself was rejected: it would show in no policy, and would k
 **Test.** `TestARenameExposesTheFormerTrunkToNoTimeToLive`.
 
 **It came back,** found by a model testing 0.5 from outside: the rename spared the branch only from the rules of that day, so a later `policy set '*' --ttl` deleted it.
-The expiry itself now spares every former trunk, unless a rule has its very name, and that also saves those which such a rule already covers. The price is the one that was
-rejected above: up to eight topics that once stood in no longer expire, since nothing stored tells them from a trunk. The test is `TestAFormerTrunkExpiresOnlyByARuleForItsOwnName`.
+The expiry itself now spares every former trunk, which also saves those that such a rule already covers. A first fix let a rule for its very name expire it. The same model found that
+`policy set main --no-force` copies the wide rule's time to live into just such a rule, so there is now no exception. The price is the one that was
+rejected above: up to eight topics that once stood in no longer expire, since nothing stored tells them from a trunk. The test is `TestAFormerTrunkNeverExpires`.
