@@ -36,7 +36,7 @@ var strikes = map[string]func(n *devcluster.Node, lasts time.Duration) error{
 }
 
 // startFaults begins those that COPPICE_RULES_FAULTS names, if any. They draw nothing from the game's own source of chance.
-func (g *game) startFaults(seed uint64) {
+func (g *game) startFaults() {
 	kind := os.Getenv("COPPICE_RULES_FAULTS")
 	if kind == "" {
 		return
@@ -47,7 +47,7 @@ func (g *game) startFaults(seed uint64) {
 	}
 	g.faults = &faults{}
 	var striking sync.WaitGroup
-	striking.Go(func() { g.strikeUntil(g.Context(), strike, rand.New(rand.NewPCG(seed, 1))) })
+	striking.Go(func() { g.strikeUntil(g.Context(), strike, rand.New(rand.NewPCG(g.seed, 1))) })
 	g.Cleanup(func() {
 		striking.Wait()
 		g.Logf("%d faults: %s", g.faults.count, kind)

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,8 +24,9 @@ var (
 // update is one move of a ref, as the slow judge sees it. An id is empty where there is no commit.
 type update struct {
 	ref, old, new, trunk string
-	// toMerge says that the queue is to merge the new commit, and merged that it is what the queue made.
-	toMerge, merged bool
+	// toMerge says that the queue is to merge the new commit. If that is what the queue made, mergedFrom is what was pushed.
+	toMerge    bool
+	mergedFrom string
 }
 
 // breaks is the slow judge, which has only stock Git to go by. It reports whether an update breaks a rule, supposing that this binds it.
@@ -32,14 +34,31 @@ func (g *game) breaks(r rule, u update) bool {
 	if u.new == "" || u.new == u.old {
 		return false
 	}
+	if r.kind == "service" { // It refuses what the rule on paths would, and must be shown whatever the queue changes.
+		if r.kind = "paths"; u.mergedFrom != "" {
+			shown := g.pathsOf(u.mergedFrom, u.old, "-c")
+			return slices.ContainsFunc(g.pathsOf(u.new, u.old, "--diff-merges=first-parent"), func(path string) bool { return !slices.Contains(shown, path) })
+		}
+	}
 	// "rev-list NEW ^OLD" goes by dates, and lists too much where a commit is older than its parent, as the queue's make them here.
 	known := g.git.Run(append([]string{"rev-list", u.trunk}, strings.Fields(u.old)...)...)
 	for commit := range strings.FieldsSeq(g.git.Run("rev-list", u.new)) {
-		if !strings.Contains(known, commit) && g.commitBreaks(r, commit, u.merged && u.ref == trunk) {
+		if !strings.Contains(known, commit) && g.commitBreaks(r, commit, u.mergedFrom != "" && u.ref == trunk) {
 			return true
 		}
 	}
 	return r.kind == "paths" && !u.toMerge && g.bringsBack(u)
+}
+
+// pathsOf lists what each commit changes that a tip has and another lacks.
+func (g *game) pathsOf(tip, other, ofMerges string) (paths []string) {
+	known := g.git.Run("rev-list", other)
+	for commit := range strings.FieldsSeq(g.git.Run("rev-list", tip)) {
+		if !strings.Contains(known, commit) {
+			paths = append(paths, strings.Fields(g.git.Run("diff-tree", "-r", ofMerges, "--no-commit-id", "--name-only", commit))...)
+		}
+	}
+	return paths
 }
 
 func (g *game) commitBreaks(r rule, commit string, mergedOntoTrunk bool) bool {
@@ -137,13 +156,18 @@ func (r rule) binds(ref, credential string) bool {
 	return covers && r.except != credential && !r.logOnly
 }
 
-func (r rule) flags(signers string) []string {
-	flags := []string{map[string]string{
-		"size": "--max-file-size=" + strconv.Itoa(maxFileBytes), "secrets": "--secrets", "paths": "--deny-path=" + deniedPaths,
-		"message": "--message=" + ticket, "signed": "--signed-by=" + signers,
-	}[r.kind], "--log-only=" + strconv.FormatBool(r.logOnly)}
+// flags spells a rule in one of several ways that mean the same here.
+func (g *game) flags(r rule) []string {
+	g.counts["rules"]++
+	turn := g.counts["rules"]
+	flags := append(map[string][]string{
+		"size": {"--max-file-size=" + strconv.Itoa(maxFileBytes)}, "secrets": {"--secrets"},
+		"paths":   {"--deny-path=" + []string{"**/ci", deniedPaths, "c*", "ci/*"}[turn%4]},
+		"message": {"--message=" + ticket}, "signed": {"--signed-by=" + filepath.Join(g.keys, "signers")},
+		"service": {"--ask=" + g.service, "--secret=s"},
+	}[r.kind], "--log-only="+strconv.FormatBool(r.logOnly))
 	if r.refs != "" {
-		flags = append(flags, "--refs="+r.refs)
+		flags = append(flags, "--refs="+r.refs+[]string{"", ",unused/*"}[turn%2])
 	}
 	if r.except != "" {
 		flags = append(flags, "--except="+r.except)

@@ -1,5 +1,6 @@
 // Package rules plays random updates through every door of a real cluster, under rules on content that keep changing.
 // Every update that is taken must pass a slow judge, which is written with stock Git, and every refusal must fail it.
+// Shorter games aim at the merge queue, at the choice of trunk, and at purges.
 //
 // COPPICE_RULES_SEED and COPPICE_RULES_STEPS play another game, or a longer one. COPPICE_RULES_FAULTS=pause or =kill plays it while one
 // node at a time is paused, or killed and restarted. That is off in `make test`, since the clock then has a say in which game is played.
@@ -27,10 +28,7 @@ import (
 	"coppice.dev/coppice/test/devcluster"
 )
 
-const (
-	repo         = devcluster.Repo
-	stepsPerRule = 7
-)
+const stepsPerRule = 7
 
 var (
 	kinds    = []string{"size", "secrets", "paths", "message", "signed"}
@@ -41,7 +39,12 @@ var (
 type game struct {
 	*testing.T
 	*rand.Rand
+	seed    uint64
 	cluster *devcluster.Cluster
+	repo    string
+	// service is the address of the operator's, if the game has one.
+	service string
+	counts  map[string]int
 	// git has every commit that the game or the server has made, and source is what an import or a mirror reads.
 	git, source *gittest.Repo
 	keys        string
@@ -66,62 +69,86 @@ var doors = []struct {
 }
 
 func TestWhatIsTakenPassesTheJudgeAndWhatIsRefusedFailsIt(t *testing.T) {
-	seed, _ := strconv.ParseUint(cmp.Or(os.Getenv("COPPICE_RULES_SEED"), "1"), 10, 64)
-	steps, _ := strconv.Atoi(cmp.Or(os.Getenv("COPPICE_RULES_STEPS"), "80"))
-	g, counts := newGame(t, seed), map[string]int{}
-	g.startFaults(seed)
+	g, steps := newGame(t), stepsOr(80)
+	for _, kind := range kinds {
+		g.changeRule(kind)
+	}
+	g.startFaults()
 	for step := range steps {
 		if step%stepsPerRule == 0 {
 			g.changeRule(pick(g, kinds))
 		}
-		d, before := doors[step%len(doors)], g.tips
-		tried, who, answer := d.try(g, pick(g, branches), pick(g, []string{"agent", "agent", "bot"}))
-		g.sync()
-		if g.faults != nil && maps.Equal(g.tips, before) && !refusal.MatchString(answer) {
-			g.faults.awaitCalm() // An update whose outcome is unknown may yet be taken, and must be judged as this step's.
-			g.sync()
-		}
-		tried.trunk = before[trunk]
-		where := fmt.Sprintf("step %d, by %s as %s, under %+v: %+v: %s", step, d.name, who, g.rules, tried, answer)
-		outcome := "idle"
-		if found := refusal.FindStringSubmatch(answer); found != nil {
-			outcome = "refused"
-			if r := g.rules[found[1]]; !r.binds(tried.ref, who) || !g.breaks(r, tried) && !g.mergeBreaks(r, tried, answer) {
-				t.Fatalf("a refusal passes the judge: %s\n%s", where, g.graph(tried.new))
-			}
-		}
-		for ref, tip := range g.tips {
-			if tip == before[ref] {
-				continue
-			}
-			outcome = "taken"
-			taken := update{ref: ref, old: before[ref], new: tip, trunk: before[trunk], merged: tried.toMerge}
-			for name, r := range g.rules {
-				if r.binds(ref, who) && (g.breaks(r, taken) || tried.toMerge && g.breaks(r, tried)) {
-					t.Fatalf("%s was taken for %s, and breaks the rule %s: %s\n%s", tip, ref, name, where, g.graph(tip))
-				}
-			}
-		}
-		if fakeToken.MatchString(answer) {
-			t.Fatalf("a secret was shown: %s", where)
-		}
-		counts[outcome]++
-		counts[d.name+" "+outcome]++
+		d := doors[step%len(doors)]
+		g.play(d.name, d.try, pick(g, branches), pick(g, []string{"agent", "agent", "bot"}))
 	}
-	t.Log(counts)
-	if counts["taken"] < steps/10 || counts["refused"] < steps/10 {
-		t.Errorf("the game tried too little: %v", counts)
+	g.wantBoth(steps / 10)
+}
+
+func stepsOr(usual int) int {
+	steps, _ := strconv.Atoi(os.Getenv("COPPICE_RULES_STEPS"))
+	return cmp.Or(steps, usual)
+}
+
+func (g *game) wantBoth(least int) {
+	g.Log(g.counts)
+	if g.counts["taken"] < least || g.counts["refused"] < least {
+		g.Errorf("the game tried too little: %v", g.counts)
 	}
 }
 
-func newGame(t *testing.T, seed uint64) *game {
+// play judges one try at a door, and returns "taken", "refused" or "idle".
+func (g *game) play(name string, try door, ref, credential string) (outcome string) {
+	before := g.tips
+	tried, who, answer := try(g, ref, credential)
+	g.sync()
+	if g.faults != nil && maps.Equal(g.tips, before) && !refusal.MatchString(answer) {
+		g.faults.awaitCalm() // An update whose outcome is unknown may yet be taken, and must be judged as this step's.
+		g.sync()
+	}
+	tried.trunk = before[trunk]
+	where := fmt.Sprintf("step %d, by %s as %s, under %+v: %+v: %s", g.counts["steps"], name, who, g.rules, tried, answer)
+	outcome = "idle"
+	if found := refusal.FindStringSubmatch(answer); found != nil {
+		outcome = "refused"
+		if r := g.rules[found[1]]; !r.binds(tried.ref, who) || !g.breaks(r, tried) && !g.mergeBreaks(r, tried, answer) {
+			g.Fatalf("a refusal passes the judge: %s\n%s", where, g.graph(tried.new))
+		}
+	}
+	for ref, tip := range g.tips {
+		if tip == before[ref] {
+			continue
+		}
+		outcome = "taken"
+		taken := update{ref: ref, old: before[ref], new: tip, trunk: before[trunk]}
+		if tried.toMerge {
+			taken.mergedFrom = tried.new
+		}
+		for name, r := range g.rules {
+			if r.binds(ref, who) && (g.breaks(r, taken) || tried.toMerge && g.breaks(r, tried)) {
+				g.Fatalf("%s was taken for %s, and breaks the rule %s: %s\n%s", tip, ref, name, where, g.graph(tip))
+			}
+		}
+	}
+	if fakeToken.MatchString(answer) {
+		g.Fatalf("a secret was shown: %s", where)
+	}
+	for _, count := range []string{"steps", outcome, name + " " + outcome} {
+		g.counts[count]++
+	}
+	return outcome
+}
+
+func newGame(t *testing.T) *game {
+	t.Parallel()
+	seed, _ := strconv.ParseUint(cmp.Or(os.Getenv("COPPICE_RULES_SEED"), "1"), 10, 64)
 	g := &game{
+		seed: seed, repo: devcluster.Repo, counts: map[string]int{},
 		T: t, Rand: rand.New(rand.NewPCG(seed, 0)), cluster: devcluster.Start(t), git: gittest.New(t), source: gittest.New(t),
 		keys: t.TempDir(), tokens: map[string]string{}, rules: map[string]rule{}, had: map[string][]string{},
 	}
 	g.tokens["admin"] = g.cluster.Token
 	for _, name := range []string{"agent", "bot"} {
-		g.tokens[name] = strings.TrimSpace(g.admin("token", "create", "--name", name, "--repo", repo, "--write"))
+		g.tokens[name] = strings.TrimSpace(g.admin("token", "create", "--name", name, "--repo", g.repo, "--write"))
 		if out, err := exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", filepath.Join(g.keys, name)).CombinedOutput(); err != nil {
 			t.Fatal(string(out), err)
 		}
@@ -133,7 +160,7 @@ func newGame(t *testing.T, seed uint64) *game {
 	g.git.Run("config", "gpg.format", "ssh")
 	g.git.Run("config", "gpg.ssh.allowedSignersFile", filepath.Join(g.keys, "signers"))
 	g.source.Run("config", "core.bare", "true")
-	g.admin("policy", "set", repo, "main", "--allow-force")
+	g.admin("policy", "set", g.repo, "main", "--allow-force")
 	for _, path := range []string{"ci/build", "ci/deep/test", "src/a", "docs/b"} {
 		g.git.Write(path, []byte(g.line()))
 	}
@@ -142,9 +169,6 @@ func newGame(t *testing.T, seed uint64) *game {
 	g.git.Commit()
 	g.git.Run("push", g.url("admin"), "HEAD:"+trunk, "HEAD:"+branches[2])
 	g.sync()
-	for _, kind := range kinds {
-		g.changeRule(kind)
-	}
 	return g
 }
 
@@ -153,7 +177,7 @@ func pick[T any](g *game, from []T) T { return from[g.IntN(len(from))] }
 func (g *game) node() *devcluster.Node { return pick(g, g.cluster.Nodes) }
 
 func (g *game) url(credential string) string {
-	return strings.Replace(g.node().URL, "://", "://"+credential+":"+g.tokens[credential]+"@", 1) + "/" + repo + ".git/~"
+	return strings.Replace(g.node().URL, "://", "://"+credential+":"+g.tokens[credential]+"@", 1) + "/" + g.repo + ".git/~"
 }
 
 func (g *game) admin(args ...string) (out string) {
@@ -178,17 +202,20 @@ func (g *game) coppice(credential string, args ...string) string {
 
 // changeRule replaces a rule in one step. The new one is another version, so a node that has yet to hear of it judges again.
 func (g *game) changeRule(kind string) {
-	r := rule{kind, pick(g, []string{"", "", trunk, "refs/heads/release/*", "refs/heads/agents/*"}), pick(g, []string{"", "bot"}), g.IntN(6) == 0}
-	g.admin(append([]string{"rule", "add", repo, kind, "--replace"}, r.flags(filepath.Join(g.keys, "signers"))...)...)
+	g.setRule(rule{kind, pick(g, []string{"", "", trunk, "refs/heads/release/*", "refs/heads/agents/*"}), pick(g, []string{"", "bot"}), g.IntN(6) == 0})
+}
+
+func (g *game) setRule(r rule) {
+	g.admin(append([]string{"rule", "add", g.repo, r.kind, "--replace"}, g.flags(r)...)...)
 	for _, node := range g.cluster.Nodes { // A list brings its node up to date, so that none goes on refusing by the former rule.
 		g.call(node, "admin", http.MethodGet, "/rules", nil)
 	}
-	g.rules[kind] = r
+	g.rules[r.kind] = r
 }
 
 func (g *game) call(node *devcluster.Node, credential, method, path string, body any) string {
 	text, _ := json.Marshal(body)
-	request, _ := http.NewRequestWithContext(g.Context(), method, node.URL+"/api/v1/repos/"+repo+path, bytes.NewReader(text))
+	request, _ := http.NewRequestWithContext(g.Context(), method, node.URL+"/api/v1/repos/"+g.repo+path, bytes.NewReader(text))
 	request.Header.Set("Authorization", "Bearer "+g.tokens[credential])
 	response, err := http.DefaultClient.Do(request)
 	if err != nil && g.faults != nil {
@@ -299,8 +326,13 @@ func (g *game) push(ref, credential string) (update, string, string) {
 
 func (g *game) land(ref, credential string) (update, string, string) {
 	u := update{ref: ref, old: g.tips[ref], new: g.invent(pick(g, []string{ref, ref, pick(g, branches)})), toMerge: true}
-	style := pick(g, [][]string{nil, {"--push-option=merge"}, {"--push-option=squash"}})
-	return u, credential, fmt.Sprint(style) + g.send(credential, append(style, u.new+":refs/for/"+strings.TrimPrefix(ref, "refs/heads/"))...)
+	return u, credential, g.queue(credential, u.new, ref, pick(g, styles))
+}
+
+var styles = [][]string{nil, {"--push-option=merge"}, {"--push-option=squash"}}
+
+func (g *game) queue(credential, tip, ref string, style []string) string {
+	return fmt.Sprint(style) + g.send(credential, append(style, tip+":refs/for/"+strings.TrimPrefix(ref, "refs/heads/"))...)
 }
 
 // mergeBreaks has Git merge a change as the queue was to, and judges the result.
@@ -318,7 +350,7 @@ func (g *game) mergeBreaks(r rule, u update, answer string) bool {
 	default:
 		g.git.Run("rebase", "--quiet", u.old, u.new)
 	}
-	return g.breaks(r, update{ref: u.ref, old: u.old, new: g.git.Run("rev-parse", "HEAD"), trunk: u.trunk, merged: true})
+	return g.breaks(r, update{ref: u.ref, old: u.old, new: g.git.Run("rev-parse", "HEAD"), trunk: u.trunk, mergedFrom: u.new})
 }
 
 // commitByAPI makes the same commit here, since the server's cannot be fetched if it is refused.
@@ -336,12 +368,12 @@ func (g *game) commitByAPI(ref, credential string) (update, string, string) {
 
 func (g *game) set(ref, credential string) (update, string, string) {
 	u := update{ref: ref, old: g.tips[ref], new: pick(g, g.commits)}
-	return u, credential, g.coppice(credential, append([]string{"ref", "set", repo, ref, u.new}, strings.Fields(u.old)...)...)
+	return u, credential, g.coppice(credential, append([]string{"ref", "set", g.repo, ref, u.new}, strings.Fields(u.old)...)...)
 }
 
 func (g *game) restore(ref, credential string) (update, string, string) {
 	u := update{ref: ref, old: g.tips[ref], new: pick(g, append([]string{g.tips[trunk]}, g.had[ref]...))}
-	return u, credential, g.coppice(credential, "ref", "restore", repo, ref, u.new)
+	return u, credential, g.coppice(credential, "ref", "restore", g.repo, ref, u.new)
 }
 
 // offer gives the source the server's branches, but for one that has moved on.
@@ -367,10 +399,10 @@ func (g *game) offer(ref string, agree func()) update {
 }
 
 func (g *game) importRef(ref, _ string) (update, string, string) {
-	return g.offer(ref, func() {}), "admin", g.coppice("admin", "import", repo, g.source.Dir)
+	return g.offer(ref, func() {}), "admin", g.coppice("admin", "import", g.repo, g.source.Dir)
 }
 
 func (g *game) mirror(ref, _ string) (update, string, string) {
-	once := func() string { return g.coppice("admin", "mirror", repo, "file://"+g.source.Dir, "--once") }
+	once := func() string { return g.coppice("admin", "mirror", g.repo, "file://"+g.source.Dir, "--once") }
 	return g.offer(ref, func() { once() }), "admin", once()
 }
