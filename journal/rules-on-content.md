@@ -17,11 +17,12 @@ It has two prices. A branch that is made from another branch has that one's comm
 since otherwise no one could merge it.
 
 A commit that the merge queue has signed is not trusted in general, though the first design said that it should be: the queue of any unprotected
-branch would then launder an unsigned commit. It passes only a rule that covers every branch.
+branch would then launder an unsigned commit. In 0.5 it passed a rule that covered every branch, which was still wrong: nothing says that the rule was in force, or bound that pusher.
+Now only its merge commits pass, and off trunk it makes no copy that a rule would later refuse.
 
 A cached record of trunk is enough to accept a push, so that rules add no read. A refusal reads trunk and the ref, and judges again.
 That was first thought to hold for any trunk. But one that may be forced can lose commits which the cached record still excuses, so such a trunk is read
-whenever it matters, unless its shard is silent. A mirror's force-push of a protected trunk can still be missed for a second.
+whenever it matters, and so is one that a mirror last wrote. 0.5 made an exception for a silent shard, and so took forced-off commits in a partition.
 
 The slow judge once blamed a sound push. `git rev-list NEW ^OLD` goes by dates, and listed a commit that trunk had. The judge now subtracts whole histories.
 
@@ -72,8 +73,6 @@ The judge had given its own squash a fixed message.
 
 It now quotes the commits that the branch has neither themselves nor as copies. The message of `git merge --squash` would have been simpler, but it quotes those that
 have landed as copies too, and would excuse a wrong refusal. The judgement of what is taken did not change.
-
-One blemish is left: such a refusal names the queue's commit, and advises an amend, though the pusher does not have it.
 
 ### Faults in the test
 

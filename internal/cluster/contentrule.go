@@ -81,3 +81,9 @@ func (r *Repo) TrunkExcuses(ref string, rules []*ContentRule) bool {
 	isUnheeded := func(rule *ContentRule) bool { return rule.leavesOut(r.Trunk, DefaultTrunk) }
 	return !slices.Contains(usualTrunks, ref) && !slices.ContainsFunc(rules, isUnheeded)
 }
+
+// TrunkOnlyGrows reports whether trunk can be neither forced nor deleted, so that an old record of it excuses no more than the truth.
+func (r *Repo) TrunkOnlyGrows() bool {
+	rule := r.RuleFor(r.Trunk)
+	return rule.NoForce && rule.NoDelete
+}

@@ -58,7 +58,8 @@ type Repo struct {
 	Backups []string `json:"backups,omitempty"`
 	// Checkpoints has the last one of each backup that another may build on: the latest in each place, and any that are unfinished.
 	Checkpoints Checkpoints `json:"checkpoints,omitempty"`
-	// Purges counts those of its refs. A push that began before the last one is built again, and cached objects are void.
+	// Purges counts those of its refs, and the times that trunk was protected again. A push or a change that began before the
+	// last one is built again, and cached objects and records are void.
 	Purges uint32 `json:"purges,omitempty"`
 	// Revealed is when it last ceased to be hidden. No time to live counts from before then.
 	Revealed time.Time `json:"revealed,omitzero"`

@@ -24,6 +24,12 @@ func TestWhatTheQueueMakesIsJudgedAndCanBeBuiltOn(t *testing.T) {
 			ref = trunk
 		}
 		isLax := r.kind != "service" && g.IntN(3) == 0
+		for _, earlier := range g.rules {
+			if !earlier.logOnly {
+				earlier.logOnly = true
+				g.setRule(earlier)
+			}
+		}
 		g.setRule(r)
 		base := g.commit(g.tips[trunk], true, func() { g.git.Write(file, []byte(strings.Repeat(g.line(), 20))) })
 		renamed := g.commit(base, true, func() { g.git.Run("mv", file, pick(g, []string{"ci/", "ci/", "docs/"})) })
@@ -46,8 +52,6 @@ func TestWhatTheQueueMakesIsJudgedAndCanBeBuiltOn(t *testing.T) {
 		if r.kind != "service" && g.play("branch", pushing(g.tips[ref]), ref+"-topic", "agent") == "refused" && !isLax {
 			t.Fatalf("what landed by %v under %+v cannot be branched from:\n%s", style, r, g.graph(g.tips[ref]))
 		}
-		g.admin("rule", "remove", g.repo, r.kind)
-		clear(g.rules)
 	}
 	g.wantBoth(2)
 }

@@ -216,6 +216,7 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 		return Policy{}, err
 	}
 	var changed bool
+	s.renewTrunksCopy(ctx, r.Repo)
 	err = s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
 		if err := asked.checkNewPatterns(policyOf(repo)); err != nil {
 			return err
@@ -229,6 +230,9 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 		old := *repo
 		asked.applyTo(repo)
 		settleSelfApproval(repo, &old)
+		if repo.TrunkOnlyGrows() && !old.TrunkOnlyGrows() { // Rules on content will now believe a cached record of it.
+			repo.Purges++
+		}
 		stored = policyOf(repo)
 		return nil
 	})

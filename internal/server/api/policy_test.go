@@ -76,3 +76,19 @@ func TestAPolicyLosesItsLastCheckOnlyOnPurpose(t *testing.T) {
 	n.want(400, n.admin, "PUT", "/repos/demo/policy", policy, nil)
 	n.want(200, n.admin, "PUT", "/repos/demo/policy?drop_checks=true", policy, nil)
 }
+
+// Rules on content believe a cached record of a protected trunk, which must not be from before a force-push.
+func TestToProtectTrunkAgainVoidsWhatWasCachedOfIt(t *testing.T) {
+	n := start(t, nil)
+	protect := func(on bool) uint32 {
+		var policy Policy
+		n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+		rule := policy.RuleFor(cluster.DefaultTrunk)
+		rule.NoForce, rule.NoDelete = on, true
+		n.want(200, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+		return n.Catalog.State().Repos.Get("demo").Purges
+	}
+	if forceable, protected, still := protect(false), protect(true), protect(true); protected == forceable || still != protected {
+		t.Errorf("the count of purges went from %d to %d, and then to %d", forceable, protected, still)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // refuseUnjudgedTrunk keeps a rename from giving trunk commits that its rules on content have never bound. The branch gets those
@@ -83,4 +85,15 @@ func (s *server) lookForUnjudged(ctx context.Context, repo *cluster.Repo, branch
 	}
 	return conflict("%s cannot become trunk, since %s has commits that the rules for %s have not judged; push or merge them into that first",
 		branch, source.Ref(), guarded)
+}
+
+// renewTrunksCopy comes before trunk may be protected again, since a force-push may have failed to write its standby copy.
+// If a shard is down, the change of policy goes on, and says that it must be run again.
+func (s *server) renewTrunksCopy(ctx context.Context, repo *cluster.Repo) {
+	if len(repo.ContentRules) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	defer cancel()
+	_ = s.ObjectDB.RefDB.RenewCopies(ctx, []refstore.Key{{Kind: refstore.KindRef, Repo: repo.ID, Name: repo.Trunk}}, refstore.Fence{})
 }

@@ -202,7 +202,7 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 // would. Otherwise it may have commits that were since forced away, so the update fails while trunk's shard is silent.
 func (h *history) readTrunk(ctx context.Context) (*refdb.Record, error) {
 	repo, db := h.push.Repo, h.push.store.RefDB
-	if rule := repo.RuleFor(repo.Trunk); h.onlyLogs || rule.NoForce && rule.NoDelete {
+	if h.onlyLogs || repo.TrunkOnlyGrows() {
 		recent, err := db.RecentTrunk(ctx, repo)
 		if err != nil || h.onlyLogs || !refdb.HasMark(recent.Options, MirrorMark) { // A mirror may force even a protected trunk.
 			return recent, err
