@@ -36,6 +36,13 @@ func has(selector, text string) action {
 	return until(`[...document.querySelectorAll(` + strconv.Quote(selector) + `)].some((e) => e.textContent.includes(` + strconv.Quote(text) + `))`)
 }
 
+var approve = until(`[...document.querySelectorAll("button.approve")].some((button) => (button.click(), true))`)
+
+// become has later requests carry another token.
+func become(token string) action {
+	return until(`Boolean(sessionStorage.token = ` + strconv.Quote(token) + `)`)
+}
+
 // underAPath returns the URL of a proxy that serves a node under a path.
 func underAPath(t *testing.T, node string) string {
 	proxy := httptest.NewServer(http.StripPrefix("/git", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
@@ -49,14 +56,7 @@ func underAPath(t *testing.T, node string) string {
 
 func TestADeveloperReadsARepository(t *testing.T) {
 	c, git := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t)
-	coppice := func(args ...string) string {
-		out, err := c.Coppice(args...)
-		if err != nil {
-			t.Fatal(out, err)
-		}
-		return strings.TrimSpace(out)
-	}
-	approve := until(`[...document.querySelectorAll("button.approve")].some((button) => (button.click(), true))`)
+	coppice := operator(t, c)
 	const program, branch = "package main\n\nfunc main() {\n\tprintln(\"héllo\")\n}\n", "team/a+b#1"
 	for name, text := range map[string]string{
 		"README.md": "hello\n", "src/main.go": program, "src/logo.png": "\x00", "src/100% #?.txt": "odd", "src/caf\xe9": "latin",
@@ -100,11 +100,9 @@ func TestADeveloperReadsARepository(t *testing.T) {
 			}),
 			follow("Queue"), has(".pending", "tests pending"), has(".pending", "review pending"), shows("view", markup),
 		}},
-		{"a button approves it, for whoever may", []action{
-			until(`(window.told = "", window.confirm = window.alert = (text) => (told += text), true)`),
-			approve, until(`told.includes("may not give the approval")`),
-			until(`Boolean(sessionStorage.token = ` + strconv.Quote(c.Token) + `)`), approve,
-			has(".good", "review success by"),
+		{"its page approves it, for whoever may", []action{
+			follow("Greet with " + markup), has(".added", markup), until(`!document.querySelector("button.approve")`),
+			become(c.Token), follow("Queue"), follow("Greet with " + markup), approve, has(".good", "review success by"), follow("Queue"),
 		}},
 		{"and then its outcome", []action{
 			chromedp.Func(func(context.Context, *chromedp.Target) error {

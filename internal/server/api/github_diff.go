@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,9 @@ type changedFile struct {
 	RawURL       *string   `json:"raw_url"`
 	ContentsURL  string    `json:"contents_url"`
 	Patch        string    `json:"patch,omitempty"`
+	// Mode, and PreviousMode if that differs, are in octal. GitHub has neither, but a reviewer must see them.
+	Mode         string `json:"mode"`
+	PreviousMode string `json:"previous_mode,omitempty"`
 }
 
 // commitDiff is a reading of the difference between two commits.
@@ -99,6 +103,10 @@ func (c commitDiff) present(d merge.Difference) changedFile {
 		shown.Status = "changed"
 	}
 	shown.SHA, shown.Path, shown.ContentsURL = f.ID, f.Path, c.contentsURL(commit.String(), f.Path)
+	shown.Mode = fmt.Sprintf("%o", uint32(f.Mode))
+	if d.Old.Mode != f.Mode && !d.Old.ID.IsZero() {
+		shown.PreviousMode = fmt.Sprintf("%o", uint32(d.Old.Mode))
+	}
 	if f.Mode != object.ModeSubmodule {
 		shown.BlobURL, shown.RawURL = new(c.pathURL("blob", commit.String(), f.Path)), new(c.rawURL(commit, f.Path))
 	}

@@ -40,6 +40,8 @@ type Change struct {
 	// Candidate is the latest that had the change. Checks are what the branch requires of a change that waits.
 	Candidate *checks.Candidate `json:"candidate,omitempty"`
 	Checks    []ChangeCheck     `json:"checks"`
+	// MayApprove says that the caller could give an approval which the branch requires. A list of changes does not say.
+	MayApprove bool `json:"may_approve,omitempty"`
 	// Held, if set, says why a change that waits cannot land, whatever its checks say, and what to do.
 	Held string `json:"held,omitempty"`
 
@@ -215,6 +217,10 @@ func (s *server) readChange(ctx context.Context, r request) (Change, error) {
 		return Change{}, err
 	}
 	described, err := describeChanges(ctx, r, q, c)
+	if c.Stage == checks.Waiting {
+		_, refusal := NewApproval{}.passes(r, c)
+		described[0].MayApprove = refusal == nil
+	}
 	return described[0], err
 }
 

@@ -21,7 +21,7 @@ import (
 var files embed.FS
 
 // repoPage matches /OWNER/NAME and the pages below it, which are at GitHub's addresses. See static/browse.js.
-var repoPage = regexp.MustCompile(`^/[^/]+/[^/]+(/?$|/(tree|blob|commits?|compare|branches|queue)(/|$))`)
+var repoPage = regexp.MustCompile(`^/[^/]+/[^/]+(/?$|/(tree|blob|commits?|compare|branches|queue|change)(/|$))`)
 
 // Handler serves the console, and hands every other request to rest.
 func Handler(rest http.Handler) http.Handler {

@@ -1,7 +1,7 @@
 // The pages of a repository. Each is drawn from its address alone, so any address can be shared:
 //
 //   /OWNER/NAME/tree/REF/PATH, /blob/REF/PATH and /commits/REF/PATH, where the slashes of REF are escaped
-//   /OWNER/NAME/commit/ID, /compare/BASE...HEAD, /branches and /queue/BRANCH
+//   /OWNER/NAME/commit/ID, /compare/BASE...HEAD, /branches, /queue/BRANCH and /change/ID?branch=BRANCH
 //
 // The parts of an address stay escaped, since a file's name need not be UTF-8.
 
@@ -42,13 +42,22 @@ function crumbs(ref, path) {
 
 async function files(trunk) {
   const [ref = trunk, ...path] = rest;
-  const { body, more } = await gitHub(`/contents/${path.join("/")}?ref=${parameter(ref)}`, "application/vnd.github.object");
+  const read = () => gitHub(`/contents/${path.join("/")}?ref=${parameter(ref)}`, "application/vnd.github.object");
+  const { body, more } = await read().catch((error) => (error.status === 404 && rest.length === 0 ? {} : Promise.reject(error)));
+  if (!body) return [note(visible(`${short(trunk)} is empty: nothing has been pushed to it yet.`))];
   const actions = [link(`${home}/commits/${ref}/${path.join("/")}`, "History")];
   if (body.download_url) {
-    const raw = new URL(body.download_url);
-    actions.push(link(`${home}/blob/${raw.searchParams.get("ref")}/${path.join("/")}`, "Permalink"), link(raw.pathname + raw.search, "Raw"));
+    const rawOf = ({ download_url }) => new URL(download_url).pathname + new URL(download_url).search;
+    const raw = link(rawOf(body), "Raw");
+    raw.onclick = (event) => { // The address is signed for a few minutes only.
+      event.preventDefault();
+      read().then((now) => location.assign(rawOf(now.body)), (error) => alert(error.message));
+    };
+    actions.push(link(`${home}/blob/${new URL(body.download_url).searchParams.get("ref")}/${path.join("/")}`, "Permalink"), raw);
   }
-  return [bar(crumbs(ref, path), ...actions), content(body), pager(more)];
+  const wasFollowed = body.type === "file" && body.path !== plain(path.join("/")) && !body.path.includes("\ufffd");
+  const followed = wasFollowed ? note(visible(`A symbolic link to ${body.path}, which is shown.`)) : "";
+  return [bar(crumbs(ref, path), ...actions), followed, content(body), pager(more)];
 }
 
 function content(file) {
@@ -79,7 +88,11 @@ async function log(trunk) {
 }
 
 async function commit() {
-  const { body: { sha, commit, parents, stats, files }, more } = await gitHub(`/commits/${rest.join("/")}`);
+  const { body, more } = await gitHub(`/commits/${rest.join("/")}`);
+  return [...drawCommit(body), pager(more)];
+}
+
+function drawCommit({ sha, commit, parents, stats, files }) {
   const [subject, ...message] = visible(commit.message).split("\n");
   return [
     bar(title(subject), link(`${home}/tree/${sha}`, "Files")),
@@ -87,13 +100,15 @@ async function commit() {
     note(visible(`${commit.author.name} <${commit.author.email}>, ${when(commit.author.date)}`)),
     note(`Commit ${sha}`, ...parents.flatMap((parent) => [", parent ", commitLink(parent.sha)])),
     stats ? note(`Lines: ${stats.additions} added, ${stats.deletions} deleted`) : "",
-    ...diff(files), pager(more),
+    ...diff(files),
   ];
 }
 
+const COMPARED_FILES = 300;
+
 async function compare() {
   const { body } = await call(`v3/repos${slug}/compare/${rest.join("/")}`);
-  const isCut = body.files.length === 300 || body.commits.length < body.ahead_by;
+  const isCut = body.files.length === COMPARED_FILES || body.commits.length < body.ahead_by;
   return [
     bar(title(plain(rest.join("/"))), link(new URL(body.permalink_url).pathname, "Permalink")),
     note(`${body.ahead_by} ahead and ${body.behind_by} behind, since `, commitLink(body.merge_base_commit.sha)),
@@ -107,24 +122,15 @@ async function branches(trunk) {
   const { refs, next } = await api(`${ours}/refs?${new URLSearchParams({ prefix: `refs/heads/${prefix}`, after: query.get("after") ?? "" })}`);
   const search = element("input", { type: "search", placeholder: "starts with…", "aria-label": "Start of a branch's name", value: prefix });
   search.onchange = () => (location.search = new URLSearchParams({ prefix: search.value }));
-  return [bar(title("Branches"), search), table(["Branch", "Tip", ""], refs.map(({ ref, id }) => {
+  return [bar(title("Branches"), search), table(["Branch", "Tip", "", ""], refs.map(({ ref, id }) => {
     const branch = encodeURIComponent(ref);
-    return [link(`${home}/tree/${branch}`, short(branch)), commitLink(id), link(`${home}/compare/${trunk}...${branch}`, "Compare")];
+    return [link(`${home}/tree/${branch}`, short(branch)), commitLink(id), link(`${home}/compare/${trunk}...${branch}`, "Compare"),
+      link(`${home}/queue/${branch}`, "Its queue")];
   }), "No branch matches."), bar(next ? link(`?${new URLSearchParams({ prefix, after: next })}`, "Next") : "")];
 }
 
 const TONES = { success: "good", landed: "good", pending: "pending" };
 const verdict = (state, ...parts) => element("div", { class: TONES[state] ?? "bad" }, ...parts);
-
-// The list is redrawn every few seconds, so the question names the change that was clicked.
-function approveButton({ commit, branch, subject }) {
-  const button = element("button", { class: "approve" }, "Approve");
-  button.onclick = () => {
-    if (!confirm(`Approve ${commit.slice(0, 8)} "${visible(subject)}", and the commits beneath it?`)) return;
-    post(`${ours}/queue/${commit}/approvals?${new URLSearchParams({ branch })}`, {}).then(() => button.remove(), (error) => alert(error.message));
-  };
-  return button;
-}
 
 function outcome(change) {
   const { state, checks, landed_as, reason, message } = change;
@@ -133,7 +139,41 @@ function outcome(change) {
   if (state === "unknown") return verdict("pending", visible(message));
   return element("div", {}, ...checks.map(({ name, state, url, by }) =>
     verdict(state, /^https?:/.test(url) ? link(url, name) : visible(name), ` ${state}`, by ? visible(` by ${by}`) : "")),
-  checks.some(({ approval, state }) => approval && state === "pending") ? approveButton(change) : "");
+  change.held ? verdict("held", visible(change.held)) : "");
+}
+
+const changeAddress = ({ commit, branch }) => `${home}/change/${commit}?${new URLSearchParams({ branch })}`;
+const REVIEWED_COMMITS = 50;
+
+// review shows one version of a change, and is never redrawn. Only here can it be approved, and only if all of it is shown.
+async function review() {
+  const at = (path) => `${ours}/queue/${rest[0]}${path}?${new URLSearchParams({ branch: query.get("branch") ?? "" })}`;
+  const change = await api(at(""));
+  const heading = [bar(title(visible(`${change.subject}, for ${short(change.branch)}`)), commitLink(change.commit)), outcome(change)];
+  if (change.state !== "waiting") return heading;
+
+  const parts = [], shown = [];
+  let isWhole = change.commits.length <= REVIEWED_COMMITS;
+  for (const id of change.commits.slice(0, REVIEWED_COMMITS)) {
+    const { body, more } = await call(`v3/repos${slug}/commits/${id}`);
+    isWhole &&= !more;
+    shown.push(...body.files);
+    parts.push(...drawCommit(body));
+    if (body.parents.length < 2) continue;
+    for (const parent of body.parents.slice(1)) { // A merge may undo what its other parents bring.
+      const { body: { files } } = await call(`v3/repos${slug}/compare/${parent.sha}...${id}`);
+      isWhole &&= files.length < COMPARED_FILES;
+      shown.push(...files);
+      parts.push(note("This merge differs from its parent ", commitLink(parent.sha), " as follows."), ...diff(files));
+    }
+  }
+  isWhole &&= shown.every((file) => file.patch || !file.changes);
+
+  const button = element("button", { class: "approve" }, `Approve ${change.commits.length === 1 ? "this commit" : `these ${change.commits.length} commits`}`);
+  button.onclick = () => post(at("/approvals"), { commits: change.commits })
+    .then(({ body }) => button.replaceWith(note("Approved."), outcome(body)), (error) => alert(error.message));
+  const offer = isWhole ? button : note("This change is too large to show whole. Fetch it, and approve it with coppice queue approve.");
+  return [...heading, ...parts, change.may_approve ? offer : ""];
 }
 
 async function queue(trunk) {
@@ -142,24 +182,26 @@ async function queue(trunk) {
     const { changes, next } = await api(`${ours}/queue?${new URLSearchParams({ branch, ended, after: query.get(cursor) ?? "" })}`);
     return [bar(title(visible(heading)), next ? link(`?${new URLSearchParams({ [cursor]: next })}`, "Next") : ""),
       table(["Change", "Subject", "Pusher", "Queued", "Candidate", ended ? "Outcome" : "Checks"], changes.map((change) => [
-        commitLink(change.commit), visible(change.subject), visible(change.pusher), when(change.queued),
+        commitLink(change.commit), link(changeAddress(change), change.subject || "(no subject)"), visible(change.pusher), when(change.queued),
         change.candidate ? commitLink(change.candidate.commit) : "", outcome(change),
       ]), ended ? "None." : "None. Changes wait only for a branch that requires checks.")];
   };
   return (await Promise.all([part(`Waiting for ${branch}`, "waiting", false), part("Landed or dropped", "ended", true)])).flat();
 }
 
-const views = { tree: files, blob: files, commits: log, commit, compare, branches, queue };
+const views = { tree: files, blob: files, commits: log, commit, compare, branches, queue, change: review };
 
 export async function showRepo() {
   const { body: repo } = await gitHub("");
   const trunk = encodeURIComponent(HEADS + repo.default_branch);
   const ref = ([files, log].includes(views[view]) && rest[0]) || trunk;
   document.title = `${repo.full_name} ${plain(rest.join("/"))}`;
-  document.getElementById("repo-bar").replaceChildren(
+  const navigation = document.getElementById("repo-bar");
+  if (!navigation.hasChildNodes()) navigation.append(
     title(link(home, repo.full_name)), link(`${home}/tree/${ref}`, "Files"), link(`${home}/commits/${ref}`, "Commits"),
     link(`${home}/branches`, "Branches"), link(`${home}/queue`, "Queue"),
     element("code", { id: "clone" }, `git clone ${location.origin}${home}.git`));
-  document.getElementById("view").replaceChildren(...(await views[view ?? "tree"](trunk)));
+  const [drawn, shown] = [element("div", {}, ...(await views[view ?? "tree"](trunk))), document.getElementById("view")];
+  if (drawn.innerHTML !== shown.innerHTML) shown.replaceChildren(...drawn.childNodes); // To redraw would drop the keyboard's focus.
   if (location.hash) location.replace(location.hash); // Its line did not exist when the page loaded.
 }

@@ -26,11 +26,20 @@ export function listing(text) {
 function patch(lines) {
   let before, after;
   return rows(lines, (line) => {
-    const kind = { "@": "hunk", "+": "added", "-": "removed", " ": "same" }[line[0]] ?? "hunk";
+    const change = { "@": "hunk", "+": "added", "-": "removed", " ": "same" }[line[0]] ?? "hunk";
     if (line[0] === "@") [, before, after] = line.match(/-(\d+).*?\+(\d+)/);
-    const numbers = [["removed", "same"].includes(kind) ? before++ : "", ["added", "same"].includes(kind) ? after++ : ""];
-    return element("tr", { class: kind }, ...numbers.map((n) => element("th", {}, n)), cell(line.replace(/\r$/, "␍")));
+    const numbers = [["removed", "same"].includes(change) ? before++ : "", ["added", "same"].includes(change) ? after++ : ""];
+    return element("tr", { class: change }, ...numbers.map((n) => element("th", {}, n)), cell(line.replace(/\r$/, "␍")));
   });
+}
+
+const KINDS = { 100644: "a plain file", 100755: "an executable", 120000: "a symbolic link", 160000: "a submodule" };
+const kind = (mode) => KINDS[mode] ?? `of mode ${mode}`;
+
+// modes says what a patch does not: that a file is no plain one, or has become another kind.
+function modes({ mode, previous_mode }) {
+  if (previous_mode) return ` from ${kind(previous_mode)} to ${kind(mode)}`;
+  return mode === "100644" ? "" : ` (${kind(mode)})`;
 }
 
 export function diff(files) {
@@ -39,7 +48,7 @@ export function diff(files) {
     const lines = file.patch?.split("\n") ?? [];
     const name = visible((file.previous_filename ? `${file.previous_filename} → ` : "") + file.filename);
     const made = element("details", { class: "file" }, element("summary", {},
-      element("b", {}, name), ` ${file.status} `, element("ins", {}, `+${file.additions}`), " ", element("del", {}, `−${file.deletions}`), " ",
+      element("b", {}, name), ` ${file.status}${modes(file)} `, element("ins", {}, `+${file.additions}`), " ", element("del", {}, `−${file.deletions}`), " ",
       file.blob_url ? element("a", { href: new URL(file.blob_url).pathname }, "View") : ""));
     const why = file.changes ? "This change is too large to show." : "No lines to show: the content is the same, binary or too large.";
     made.addEventListener("toggle", () => made.append(file.patch ? patch(lines) : element("p", {}, why)), { once: true });

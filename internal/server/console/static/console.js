@@ -10,33 +10,49 @@ const state = (text, good) => element("span", { class: good ? "good" : "bad" }, 
 
 const samples = [];
 let chosen; // the ref whose packs and history are shown
+let isSignedIn = false;
 
-// attempt runs a task, and shows its error until the same task next works.
-async function attempt(task) {
+const problems = new Map(); // by task
+const sleep = (milliseconds) => new Promise((wake) => setTimeout(wake, milliseconds));
+
+// attempt runs a task, and reports whether it worked. Until it next does, its error is shown, and its panels say that they
+// are not known, since what they had may no longer be so.
+async function attempt(task, ...panels) {
   try {
     await task();
-    if (attempt.failed === task) show("problem");
+    problems.delete(task);
   } catch (error) {
-    attempt.failed = task;
-    show("problem", error.message);
-    if (error.status === 401) askForToken();
+    problems.set(task, error.message);
+    for (const id of panels) show(id, state("not known", false));
+    if (error.status === 401) askForToken(error.message);
+  }
+  show("problem", [...new Set(problems.values())].join(" "));
+  return !problems.has(task);
+}
+
+async function repeat(task, milliseconds, ...panels) {
+  for (; sessionStorage.token; await sleep(milliseconds)) {
+    if (!document.hidden) await attempt(task, ...panels);
   }
 }
 
-async function repeat(task, milliseconds) {
-  while (sessionStorage.token) {
-    if (!document.hidden) await attempt(task);
-    await new Promise((wake) => setTimeout(wake, milliseconds));
-  }
+// insist tries a task until it has worked once.
+async function insist(task) {
+  while (sessionStorage.token && !(await attempt(task))) await sleep(2000);
 }
 
 function link(repo, ref) {
   const button = element("button", {}, short(ref));
-  button.onclick = () => {
-    chosen = { repo, ref: ref.replace("refs/for/", HEADS) };
-    attempt(showRef);
-  };
+  button.onclick = () => choose(repo, ref.replace("refs/for/", HEADS));
   return button;
+}
+
+function choose(repo, ref) {
+  chosen = { repo, ref };
+  show("packs-title", `Packs of ${short(ref)} in ${repo}`);
+  show("log-title", `History of ${short(ref)} in ${repo}`);
+  for (const id of ["packs", "log"]) show(id);
+  attempt(showRef, "packs", "log");
 }
 
 async function showActivity() {
@@ -58,10 +74,11 @@ async function showActivity() {
 async function showStatus() {
   const status = await api("status");
   show("health", state(status.health, status.health === "healthy"));
+  show("advice", ...(status.advice ?? []).map((sentence) => element("p", {}, sentence)));
   show("nodes", table(["Node", "Zone", "Roles", "State"],
     status.nodes.map((node) => [node.name, node.zone, node.roles, state(node.state, node.state === "ready")])));
   show("groups", table(["Group", "Leader", "Slots", "Size", "Health"], status.groups.map((group) => [
-    group.name, group.leader ?? "", group.slots || "", bytes(group.bytes ?? 0), state(group.health, group.health === "healthy"),
+    group.name, group.leader ?? "", group.slots || "", group.bytes ? bytes(group.bytes) : "", state(group.health, group.health === "healthy"),
   ])));
 }
 
@@ -94,7 +111,7 @@ const demands = {
 async function showRules(admin) {
   const repo = $("repo").value;
   const { rules } = await api(`repos/${encodeURIComponent(repo)}/rules`);
-  const { violations } = admin && rules.length ? await api(`repos/${encodeURIComponent(repo)}/violations`) : { violations: [] };
+  const { violations } = admin ? await api(`repos/${encodeURIComponent(repo)}/violations`) : { violations: [] };
   if (repo !== $("repo").value) return;
   show("rules", table(["Name", "Refs", "Except", "Rule"], rules.map((rule) => [
     rule.name, rule.refs?.map(short).join(" ") ?? "all", rule.except?.join(" ") ?? "", demands[rule.kind](rule) + (rule.log_only ? " (only logged)" : ""),
@@ -112,7 +129,6 @@ async function showRef() {
     api(`repos/${encodeURIComponent(asked.repo)}/log/${path}?limit=50&partial=true`),
   ]);
   if (asked !== chosen) return;
-  show("packs-title", `Packs of ${short(asked.ref)}`);
   show("packs", ...(line ? describe(line) : [element("p", {}, "This ref does not exist.")]));
   const id = (hex) => (/^0+$/.test(hex) ? "none" : hex.slice(0, 8));
   show("log", table(["When", "Move", "Who"], log.entries.map((entry) => [
@@ -130,45 +146,68 @@ function describe(line) {
   ];
 }
 
-function askForToken() {
+// askForToken loads the page again if it has shown anything, so that the next token sees nothing of the last one's.
+function askForToken(why) {
   delete sessionStorage.token;
+  if (isSignedIn) {
+    sessionStorage.why = why;
+    document.querySelector("main").hidden = true;
+    return location.reload();
+  }
   $("sign-in").hidden = false;
   document.querySelector("main").hidden = $("sign-out").hidden = true;
 }
 
 async function start() {
+  $("sign-out").hidden = false;
   const me = await api("whoami");
   const admin = me.access === "admin";
-  $("sign-in").hidden = true;
-  document.querySelector("main").hidden = $("sign-out").hidden = false;
+  if (isSignedIn) return;
+  isSignedIn = $("sign-in").hidden = true;
+  document.querySelector("main").hidden = false;
   for (const section of document.querySelectorAll("section")) section.hidden = section.matches("#browse") !== isRepoPage;
-  if (isRepoPage) return isLive ? repeat(showRepo, 5000) : showRepo();
+  if (isRepoPage) return void (isLive ? repeat(showRepo, 5000, "view") : attempt(showRepo));
   for (const section of document.querySelectorAll(".admin")) section.hidden = !admin;
   if (admin) {
-    repeat(showActivity, 1000);
-    repeat(showStatus, 5000);
+    repeat(showActivity, 1000, "rates", "waits", "queue", "hot", "slowest", "heaviest");
+    repeat(showStatus, 5000, "health", "advice", "nodes", "groups");
   }
-  const { repos } = await api("repos?stale=true"); // With no majority this fails, and the status is shown all the same.
+  insist(() => showRepos(admin)); // With no majority this fails, and the status is shown all the same.
+}
+
+async function showRepos(admin) {
+  const { repos } = await api("repos?stale=true");
   if (repos.length === 0) return;
   show("repos", ...repos.map(({ name }) => element("a", { href: `${root}/${name.includes("/") ? "" : "coppice/"}${name}` }, name)));
   show("repo", ...repos.map((repo) => element("option", {}, repo.name)));
-  chosen = { repo: repos[0].name, ref: repos[0].trunk };
-  $("repo").onchange = $("search").oninput = () => attempt(showRefs);
-  attempt(showRefs);
-  repeat(showRef, 2000);
-  repeat(showUnlisted, 2000);
-  repeat(() => showRules(admin), 5000);
+  const rules = () => showRules(admin);
+  $("search").oninput = () => attempt(showRefs, "refs");
+  $("repo").onchange = () => {
+    const { name, trunk } = repos[$("repo").selectedIndex];
+    for (const id of ["refs", "unlisted", "rules", "violations"]) show(id);
+    choose(name, trunk);
+    attempt(showRefs, "refs");
+    attempt(rules, "rules", "violations");
+  };
+  $("repo").onchange();
+  repeat(showRef, 2000, "packs", "log");
+  repeat(showUnlisted, 2000, "unlisted");
+  repeat(rules, 5000, "rules", "violations");
 }
 
 $("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.token = $("token").value.trim();
+  const token = $("token").value.replace(/^[\s"'‘’“”]+|[\s"'‘’“”]+$/g, "");
   $("token").value = "";
-  attempt(start);
+  if (!/^[!-~]+$/.test(token)) return show("problem", "That is no token: it has a blank, or a character that is not ASCII.");
+  sessionStorage.token = token;
+  insist(start);
 };
 $("sign-out").onclick = () => {
   delete sessionStorage.token;
   location.reload();
 };
-if (sessionStorage.token) attempt(start);
+show("problem", sessionStorage.why ?? "");
+delete sessionStorage.why;
+if (sessionStorage.token) insist(start);
 else askForToken();
