@@ -2,7 +2,9 @@ package devcluster
 
 import (
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,8 +24,9 @@ const (
 	// A machine with under minLeasedCores is not divided. `make test` runs few tests at once there.
 	minLeasedCores = 8
 	// leaseTimeout ends a wait for tests that are themselves waiting. The cluster then runs on any core.
-	leaseTimeout = 10 * time.Minute
-	leasePoll    = 50 * time.Millisecond
+	leaseTimeout  = 10 * time.Minute
+	gatherTimeout = 15 * time.Second
+	leasePoll     = 50 * time.Millisecond
 
 	// noLeasesVariable lets clusters run on any core. They then start at once, and get more of a machine that is busy with other
 	// work than tests. It is off because they can starve each other. Set it while a build runs beside them.
@@ -47,34 +50,52 @@ func leaseCores(t testing.TB, count int) []int {
 		return held.([]int)
 	}
 	count = min(count, len(machine)*3/8) // Two of the largest still leave room for their own subtests.
-	deadline := time.Now().Add(leaseTimeout)
-	turn := awaitLock(deadline, fmt.Sprintf(turnLockPath, machine[0]))
-	defer turn.Close()
-	var cores []int
-	for ; turn != nil && time.Now().Before(deadline); time.Sleep(leasePoll) {
-		for _, core := range machine {
-			if file, err := lock(fmt.Sprintf(coreLockPath, core), syscall.LOCK_NB); err == nil { // It fails for the test's own too.
-				cores = append(cores, core)
-				t.Cleanup(func() { file.Close() })
-			}
-			if len(cores) == count {
-				leases.Store(t, cores)
-				t.Cleanup(func() { leases.Delete(t) })
-				return cores
-			}
+	for deadline := time.Now().Add(leaseTimeout); time.Now().Before(deadline); time.Sleep(leasePoll) {
+		turn, err := lock(fmt.Sprintf(turnLockPath, machine[0]), syscall.LOCK_NB)
+		if err != nil {
+			continue
 		}
+		held := gather(machine, count)
+		turn.Close()
+		if held == nil {
+			time.Sleep(gatherTimeout) // The holders may be waiting for subtests, which need only a few of those cores.
+			continue
+		}
+		cores := slices.Sorted(maps.Keys(held))
+		leases.Store(t, cores)
+		t.Cleanup(func() {
+			leases.Delete(t)
+			held.release()
+		})
+		return cores
 	}
-	t.Logf("only %d of %d cores came free, so the cluster runs on any", len(cores), count)
+	t.Logf("%d cores did not come free, so the cluster runs on any", count)
 	return nil
 }
 
-// awaitLock returns nil if the lock is still another's at the deadline.
-func awaitLock(deadline time.Time, path string) *os.File {
-	for ; time.Now().Before(deadline); time.Sleep(leasePoll) {
-		if file, err := lock(path, syscall.LOCK_NB); err == nil {
-			return file
+// coreLocks is by the cores' numbers.
+type coreLocks map[int]*os.File
+
+func (held coreLocks) release() {
+	for _, file := range held {
+		file.Close()
+	}
+}
+
+// gather takes cores as they come free. It gives them back, and returns nil, if no more do.
+func gather(machine []int, count int) coreLocks {
+	held := coreLocks{}
+	for gained := time.Now(); time.Since(gained) < gatherTimeout; time.Sleep(leasePoll) {
+		for _, core := range machine {
+			if file, err := lock(fmt.Sprintf(coreLockPath, core), syscall.LOCK_NB); err == nil { // It fails for those in hand too.
+				held[core], gained = file, time.Now()
+			}
+			if len(held) == count {
+				return held
+			}
 		}
 	}
+	held.release()
 	return nil
 }
 
