@@ -1268,6 +1268,7 @@ components:
               by: { type: string, description: "The reporter's credential, and after a colon any subject" }
               approval: { type: boolean }
         name: { type: string, description: What was given as -o change=NAME }
+        may_approve: { type: boolean, description: "The caller could give an approval that the branch requires. A list does not say." }
         held: { type: string, description: Why a waiting change cannot land until it is pushed again }
         ended: { type: string, format: date-time }
         landed_as: { type: string }
