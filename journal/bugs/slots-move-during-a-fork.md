@@ -8,6 +8,6 @@
 
 **Fix.** [No shard is added and no slot moves](../forks.md#what-waits-for-the-missing-node) while any group may have forked. A catalog cannot be kept if slots have left for shards that it lacks.
 
-**Cost.** After a resume, a silent node with the `refs` role delays balancing, and `status` says so. Slots that 0.5 has moved stay moved, and `recover` warns of that, but cannot count them.
+**Cost.** After a resume, a silent node with the `refs` role delays balancing, and `status` says so. Slots that 0.5 has moved stay moved, and the new shards may have deleted their packs: 15 of 24 branches, in two runs. `recover` warns of moved slots, but cannot count them.
 
 **Test.** `TestNoShardIsAddedAndNoSlotMovesUntilTheMissingNodeIsHeard` and `TestACatalogIsNotKeptIfSlotsHaveLeftForShardsThatItLacks` in `internal/cluster/catalog`.

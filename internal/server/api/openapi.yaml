@@ -1128,6 +1128,7 @@ components:
               leader: { type: string }
               slots: { type: integer }
               resumes_without: { type: array, items: { type: string }, description: The nodes without which a stuck group can be resumed }
+              last_write: { type: string, format: date-time, description: When the members of such a group last wrote their logs }
               rivals: { type: array, items: { type: array, items: { type: string } }, description: The nodes of each of two histories }
               majority_has_data: { type: boolean, description: "If so, a recovery loses nothing unless a disk was rolled back" }
               bytes: { type: integer }
