@@ -39,9 +39,11 @@ func TestNoBranchBecomesTrunkAroundARule(t *testing.T) {
 			if strings.Contains(listed, bad+"\t"+trunk) || isSettled && strings.Contains(listed, bad+"\tHEAD") {
 				t.Fatalf("trunk has a commit that breaks its rule:\n%s\nafter\n%s", listed, strings.Join(moves, "\n"))
 			}
-			if strings.Contains(listed, good+"\t"+trunk) {
-				g.counts["taken"]++
-			}
+		}
+		if said := g.send("admin", good+":"+trunk); strings.Contains(g.list(), good+"\t"+trunk) {
+			g.counts["taken"]++
+		} else if g.faults == nil {
+			t.Fatalf("main does not take a sound commit: %s\nafter\n%s", said, strings.Join(moves, "\n"))
 		}
 		g.counts["refused"] += len(refusal.FindAllString(strings.Join(moves, ""), -1))
 	}
