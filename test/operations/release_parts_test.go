@@ -201,7 +201,7 @@ func fetchedNames(s *oldSite) func() {
 	}
 }
 
-// A name with a thousand branches passed for a fleet's. Its fast-forward of a branch that it is not shown must still land.
+// A name with a thousand branches passed for a fleet's. Its fast-forward of a branch that it is not shown must still land, given the option.
 // Another user of the same token is shown all its own.
 func fleets(s *oldSite) func() {
 	const branches = 300
@@ -228,7 +228,7 @@ func fleets(s *oldSite) func() {
 		}
 		s.requireSame("that tokens are listed as shared", fmt.Sprint(strings.Contains(s.coppice("token", "list"), "shared-for-1-names")), "true")
 		change(agent, "second")
-		agent.Run("push", "origin", "HEAD:refs/heads/fleet/first")
+		agent.Run("push", "-o", "coppice.fast-forward", "origin", "HEAD:refs/heads/fleet/first")
 		s.requireSame("the parent of the fleet's push", agent.Run("rev-parse", "origin/fleet/first~"), first)
 	}
 }

@@ -294,7 +294,7 @@ func (g *Gateway) push(ctx context.Context, c *Call, ch change) []push.Result {
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
 	req.FollowsTrunk, req.Renamed = ch.followsTrunk, ch.renamed
 	req.ChoosesTrunk = mayChooseAny(c)
-	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
+	req.CreateOnly, req.FastForwardsUnshown = slices.Contains(ch.options.own, optionCreateOnly), ch.options.fastForwards
 	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
 	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin
 	if req.Mirrors || req.Lenient { // A mirror takes over from an import.

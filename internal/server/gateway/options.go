@@ -22,6 +22,10 @@ const (
 	// optionMirror, from an admin, may force trunk away from a tip of such a push, a lenient one or a token of the same name. It is
 	// off because trunk's rule is meant to bind administrators too. Only `coppice mirror` needs it. See journal/moving-in.md.
 	optionMirror = "mirror"
+	// optionFastForward, from a shared token, lets a push fast-forward a branch of its own that it was not shown. That spares a fleet 6%
+	// to 100% of refusals. It is off because a lease on the branch's absence sends the same bytes, and would win. Give it where no client
+	// uses such a lease. A fleet sets it once, so every kind of push takes it. See journal/bugs/lease-on-own-work.md.
+	optionFastForward = "coppice.fast-forward"
 
 	// maxPassedBytes bounds what each ref's record keeps for webhooks (I7).
 	maxPassedBytes = 1024
@@ -33,20 +37,27 @@ type options struct {
 	own []string
 	// passed are for webhooks, one to a line. Their names have a dot, as does ci.skip.
 	passed string
+	// fastForwards is optionFastForward.
+	fastForwards bool
 }
 
 func parseOptions(given []string) (o options) {
 	var passed []string
 	for _, option := range given {
 		name, _, _ := strings.Cut(option, "=")
-		if isText := utf8.ValidString(option) && !strings.ContainsFunc(option, unicode.IsControl); isText && strings.Contains(name, ".") {
+		isText := utf8.ValidString(option) && !strings.ContainsFunc(option, unicode.IsControl)
+		switch bare := strings.TrimSuffix(option, "="); { // go-git gives every option a value.
+		case bare == optionFastForward:
+			o.fastForwards = true
+		case isText && strings.Contains(name, "."):
 			passed = append(passed, option)
-		} else {
-			o.own = append(o.own, strings.TrimSuffix(option, "=")) // go-git gives every option a value.
+		default:
+			o.own = append(o.own, bare)
 		}
 	}
 	slices.Sort(o.own)
-	return options{slices.Compact(o.own), strings.Join(passed, "\n")}
+	o.own, o.passed = slices.Compact(o.own), strings.Join(passed, "\n")
+	return o
 }
 
 // check refuses an option that would be ignored. It may be a slip, or a "dry-run" that is not one.

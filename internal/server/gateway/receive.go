@@ -114,7 +114,8 @@ func (g *Gateway) report(
 	if unlisted > 0 {
 		advice := "Among many refs, a push is shown only your own, and the last that you fetched by name.\n"
 		if x.Who.IsShared() {
-			advice = "Your token is a shared one, so a push is shown only the latest refs of its user name.\n"
+			advice = "Your token is a shared one, so a push is shown only the latest refs of its user name.\n" +
+				"To fast-forward an older one at the first try, if you use no lease on its absence: git config push.pushOption " + optionFastForward + "\n"
 		}
 		if unlisted > 1 {
 			advice += "To be shown them all at once, add /~ or /~/PREFIX to the URL.\n"

@@ -18,6 +18,8 @@ import (
 
 type ids = map[object.ID]bool
 
+var gitoxideAgent = protocol.Capabilities{"agent=git/oxide-0.77.0"}
+
 // clone is a client that is stricter about packs than any version of Git.
 type clone struct {
 	*world
@@ -79,7 +81,7 @@ func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 	args.Haves, args.Done, args.Filter, args.ThinPack = c.tips, true, c.filter, !c.thick
 	args.OfsDelta = !c.noOffsets
 	if c.gitoxide {
-		args.Capabilities = protocol.Capabilities{"agent=git/oxide-0.77.0"}
+		args.Capabilities = gitoxideAgent
 	}
 	args.Shallows = slices.SortedFunc(maps.Keys(c.shallow), func(a, b object.ID) int { return a.Compare(b) })
 	r, err := c.ask(&args)
@@ -227,7 +229,11 @@ func (c *clone) fill(from ...object.ID) {
 			return
 		}
 		lacks = lacks[:(len(lacks)+1)/2]
-		r, err := c.ask(&protocol.FetchRequest{Wants: lacks, Filter: "blob:none", ThinPack: true, Done: true})
+		args := protocol.FetchRequest{Wants: lacks, Filter: "blob:none", ThinPack: true, Done: true}
+		if c.gitoxide {
+			args.OfsDelta, args.Capabilities = true, gitoxideAgent
+		}
+		r, err := c.ask(&args)
 		if err != nil {
 			c.t.Fatal(err)
 		}

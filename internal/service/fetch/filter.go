@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -91,9 +90,10 @@ func (f filter) omits(e objectdb.Entry, kept *lasting) bool {
 
 // lasting is the history whose blobs a client may do without, since it can ask for them later. Only a shared line can be found
 // from the bare id of a blob. But a large topic's line may be shared too, and goes when the topic does. So the line must be
-// the present one of trunk or of a protected ref, or be borrowed by trunk.
+// the present one of trunk or of a protected ref, or be borrowed by trunk. A stand-in for trunk is a topic like any other.
 //
 // A nil lasting is every shared line. That is for a client with no filter, and for one that does without a topic's trees anyway.
+// Git fills those in with blob:none, whatever the clone's own filter is, and is then sent the files that may go.
 type lasting struct {
 	// lookUp is asked once about each shared line.
 	lookUp func(*objectdb.Line) line.Position
@@ -101,10 +101,7 @@ type lasting struct {
 }
 
 func (s *session) lasting(ctx context.Context) *lasting {
-	// Git asks for a missing tree with blob:none, whatever the clone's own filter is.
-	fillsIn := len(s.Args.Haves) == 0 && !slices.ContainsFunc(s.wants, func(w want) bool { return !w.content })
-	omitsOnlyBlobs := s.filter.blobs && !s.filter.trees
-	if !omitsOnlyBlobs || fillsIn {
+	if omitsOnlyBlobs := s.filter.blobs && !s.filter.trees; !omitsOnlyBlobs {
 		return nil
 	}
 	lookUp := func(l *objectdb.Line) line.Position { return s.lastsUpTo(ctx, l) }
@@ -113,10 +110,14 @@ func (s *session) lasting(ctx context.Context) *lasting {
 
 // lastsUpTo goes by this node's recent copies of the records. If one cannot be had, more is sent.
 func (s *session) lastsUpTo(ctx context.Context, l *objectdb.Line) line.Position {
-	if l.Ref == s.Repo.Trunk || s.keepsItsFiles(l.Ref) {
+	trunkLasts := !s.Repo.HasStandIn()
+	if l.Ref == s.Repo.Trunk && trunkLasts || s.keepsItsFiles(l.Ref) {
 		if record, err := s.reader.RefDB.RecentBase(ctx, s.Repo.ID, line.Base{Name: l.Name}); err == nil && record.Exists() {
 			return math.MaxUint32
 		}
+	}
+	if !trunkLasts {
+		return 0
 	}
 	trunk, err := s.reader.RefDB.RecentTrunk(ctx, s.Repo)
 	if err != nil || !trunk.Exists() {

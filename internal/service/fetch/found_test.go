@@ -169,11 +169,10 @@ func TestABloblessCloneIsSentTheFilesThatAProtectedRefHasDropped(t *testing.T) {
 	}
 }
 
-func TestATreelessCloneThatAsksForATreeIsSentNoFileOfASharedLine(t *testing.T) {
+func TestATreelessCloneThatAsksForATreeIsSentNoFileOfAProtectedBranch(t *testing.T) {
 	w := newWorld(t, 0)
 	tip := w.commit(topic, pushtest.Files{"dir/mine": "1"}, w.edit(trunk, "README", 0))
 	w.share(topic)
-	w.protected = nil
 	c := w.newClone()
 	c.filter = "tree:0"
 	c.fetchRefs(topic)

@@ -63,6 +63,8 @@ func (s *search) onEveryRef(ctx context.Context) error {
 
 // ask has objectdb look for some ids in batches, until it has missed so many.
 func (s *search) ask(ctx context.Context, how lookup, ids []object.ID, misses int) error {
+	s.byID = true
+	defer func() { s.byID = false }()
 	asked := objectdb.Search{Lacks: s.missing.has, Try: s.onLines}
 	if s.content && s.Args.Filter != "" {
 		asked.Within = s.commitsWith

@@ -38,6 +38,8 @@ type search struct {
 	optional bool
 	// pastGivenUp says that what a pinned line is known to have lost counts as absent, and not as a failure.
 	pastGivenUp bool
+	// onPin is set while a line that its ref has left is searched, and byID while the cache or the shards choose the lines.
+	onPin, byID bool
 	// failure is the last error that left part of a step undone.
 	failure error
 	// searched holds how much of each line has been tried.
@@ -257,6 +259,8 @@ func (s *search) unlessPinned(ctx context.Context, record *refdb.Record, err err
 
 // on searches a record's line and its bases.
 func (s *search) on(ctx context.Context, record *refdb.Record) error {
+	s.onPin = !record.Exists()
+	defer func() { s.onPin = false }()
 	if s.isMissingTip(record) {
 		if err := s.found(s.wantTip(record)); err != nil {
 			return err

@@ -57,31 +57,49 @@ func (s *session) addWant(ctx context.Context, w want) error {
 // resolveWants finds every wanted object. The client wants the ids that it was listed, and gets those
 // even if their refs have moved or gone since. The listing was the linearizable read (I4).
 func (s *session) resolveWants(ctx context.Context) error {
-	search := s.newSearch(s.Args.Wants, func(w want) (bool, error) { return true, s.addWant(ctx, w) })
+	var twins []twin
+	search := s.newSearch(s.Args.Wants, nil)
 	defer search.close()
 	search.content = true
-	if err := search.run(ctx, search.likelySteps()...); err != nil || len(search.missing) == 0 {
+	search.accept = func(w want) (bool, error) {
+		found, err := search.twinOf(ctx, w)
+		if err == nil && found.mayGo() {
+			twins = append(twins, found)
+		} else if err == nil {
+			err = s.addWant(ctx, w)
+		}
+		return true, err
+	}
+	if err := search.findWants(ctx); err != nil {
 		return err
 	}
-	if search.isAfterACommit() && errors.Is(search.failure, refstore.ErrUnavailable) {
+	return s.preferLasting(ctx, twins)
+}
+
+// findWants takes every step that it needs, and fails unless it finds them all.
+func (s *search) findWants(ctx context.Context) error {
+	if err := s.run(ctx, s.likelySteps()...); err != nil || len(s.missing) == 0 {
+		return err
+	}
+	if s.isAfterACommit() && errors.Is(s.failure, refstore.ErrUnavailable) {
 		// Any shard that can has named its lines. To try more on the off chance would only wait for the one that cannot.
-		if err := search.locate(1)(ctx); err != nil || len(search.missing) == 0 {
+		if err := s.locate(1)(ctx); err != nil || len(s.missing) == 0 {
 			return err
 		}
-		return search.unanswered()
+		return s.unanswered()
 	}
-	err := search.run(ctx, search.onNotedRefs, search.onListedLines, search.onEverySharedRef, search.onBrowsedRefs, search.locate(1), search.onAllOfFewRefs)
-	if err != nil || len(search.missing) == 0 {
+	err := s.run(ctx, s.onNotedRefs, s.onListedLines, s.onEverySharedRef, s.onBrowsedRefs, s.locate(1), s.onAllOfFewRefs)
+	if err != nil || len(s.missing) == 0 {
 		return err
 	}
-	if search.failure != nil {
-		return search.unanswered()
+	if s.failure != nil {
+		return s.unanswered()
 	}
 	message := "not our ref %s: no branch or tag of this repository holds such a commit"
 	if s.Args.Filter != "" {
 		message += ", and none that your URL lists holds such a tree or file"
 	}
-	return &Refusal{Message: fmt.Sprintf(message, search.remaining()[0]), notOurRef: true}
+	return &Refusal{Message: fmt.Sprintf(message, s.remaining()[0]), notOurRef: true}
 }
 
 // likelySteps orders the first steps by what the request looks like. Any order gives the same answer.

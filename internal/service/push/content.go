@@ -41,6 +41,9 @@ func (s *stored) hold(ctx context.Context, id object.ID) ([]byte, error) {
 	if e, ok := in.find(id); ok {
 		return in.hold(ctx, e)
 	}
+	if isEmptyTree(id) {
+		return nil, nil
+	}
 	o, ok := s.reader.Cached(id)
 	if !ok {
 		o, ok = s.atTrunksTip(ctx, id)
@@ -65,7 +68,7 @@ func (s *stored) contentUpTo(ctx context.Context, id object.ID, maxBytes int64) 
 	}
 	if e, sent := s.push.incoming.find(id); sent && e.Size > maxBytes {
 		return nil, nil
-	} else if sent {
+	} else if sent || isEmptyTree(id) {
 		return s.content(ctx, id)
 	}
 	e, found, err := s.findEntry(ctx, id)

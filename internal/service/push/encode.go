@@ -73,6 +73,9 @@ func (s *stored) locate(ctx context.Context, id object.ID) (origin, error) {
 		copyTo := func(_ context.Context, w io.Writer) error { return in.pack.WriteEntry(w, e) }
 		return origin{e.Type, e.Size, true, e.Base, in.pack.StoredBytes(e), in.pack.Header(e).Size, copyTo}, nil
 	}
+	if isEmptyTree(id) {
+		return emptyTree(), nil
+	}
 	e, found, err := s.findEntry(ctx, id)
 	if !found {
 		return origin{}, missing(id, err)

@@ -165,10 +165,10 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 }
 
 // admitUnshown decides on a push with a zero old id, to a branch that exists and that its caller owns, under a name
-// that hundreds of clients share.
+// that hundreds of clients share. The push has asked for this by an option.
 //
 // A plain push to a branch that it was not shown sends the same bytes as a lease that says "only if it does not exist".
-// To refuse both would refuse most pushes of a fleet that shares a user name. So the push lands if it is a fast-forward
+// To refuse both may refuse most pushes of a fleet that shares a user name. So this push lands if it is a fast-forward
 // from a commit that only this branch has: whoever built on that knew of the branch, and is not out to create it.
 func (pl *plan) admitUnshown(ctx context.Context, current *refdb.Record, forward bool) error {
 	if !forward || current.Line.Shared() {

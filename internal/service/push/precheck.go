@@ -245,10 +245,15 @@ func (p *push) compare(ctx context.Context, u *update) {
 		u.finish(errFetchFirst)
 	case strings.HasPrefix(u.Ref, tagsPrefix) && !u.New.IsZero():
 		u.finish(errUnlistedTag)
-	case u.New.IsZero() || !p.Visibility.Shared() || !owners.Has(u.current, p.Owner):
+	case u.New.IsZero() || !p.mayMoveUnshown(u):
 		u.finish(errUnlisted)
 	}
 	// What is left is either up to date, or a push to an unshown branch that the build may let pass: see admitUnshown.
+}
+
+// mayMoveUnshown reports whether a fleet has asked that a zero old id may move a branch, and owns this one.
+func (p *push) mayMoveUnshown(u *update) bool {
+	return p.FastForwardsUnshown && p.Visibility.Shared() && owners.Has(u.current, p.Owner)
 }
 
 // isTaken reports whether a ref exists, other than by an earlier try of this very update.

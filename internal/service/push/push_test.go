@@ -258,14 +258,17 @@ func TestAnUnshownBranchTakesOnlyAFastForwardUnderASharedName(t *testing.T) {
 	c.Push(topic, old, git.Pack(old, first))
 	forward, rival := edits(git, old, "src/a", 1), edits(git, first, "README", 1)
 	var visibility blind
+	hasAsked := true
 	try := func(tip object.ID, strict, createOnly bool) error {
 		req := c.Request(topic, zero, tip, git.Pack(tip, first))
 		visibility.strict = strict
-		req.CreateOnly, req.Visibility = createOnly, visibility
+		req.CreateOnly, req.Visibility, req.FastForwardsUnshown = createOnly, visibility, hasAsked
 		return c.Pusher.Push(t.Context(), req)[0].Err
 	}
 	wantRefusal(t, try(forward, false, false), push.Unlisted) // It may be a lease that says "only if it does not exist".
-	visibility.sharesName = true
+	visibility.sharesName, hasAsked = true, false
+	wantRefusal(t, try(forward, false, false), push.Unlisted)
+	hasAsked = true
 	wantRefusal(t, try(forward, true, false), push.Stale)
 	wantRefusal(t, try(forward, false, true), push.Exists)
 	wantRefusal(t, try(rival, false, false), push.Unlisted)
@@ -289,7 +292,7 @@ func TestALeaseIsNotTakenForAPushBecauseTheCacheIsLost(t *testing.T) {
 	c.Cache.Lose()
 	forward := edits(git, old, "src/a", 1)
 	lease := c.Request(topic, zero, forward, git.Pack(forward, old))
-	lease.Visibility = blind{sharesName: true}
+	lease.Visibility, lease.FastForwardsUnshown = blind{sharesName: true}, true
 	wantRefusal(t, c.Pusher.Push(t.Context(), lease)[0].Err, push.Unlisted)
 }
 

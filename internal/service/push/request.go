@@ -34,6 +34,8 @@ type Request struct {
 	Options string
 	// CreateOnly refuses refs that exist.
 	CreateOnly bool
+	// FastForwardsUnshown lets a fleet's zero old id move a branch of its own (admitUnshown). Otherwise it only creates.
+	FastForwardsUnshown bool
 	// ChoosesTrunk says that the caller will make one of the pushed branches trunk, if the repository has none yet.
 	ChoosesTrunk bool
 	// These are empty in a plain push (modes.go, queue.go).
