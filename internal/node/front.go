@@ -62,6 +62,9 @@ func (n *node) listen(context.Context) error {
 }
 
 func (n *node) route(w http.ResponseWriter, r *http.Request) {
+	if n.unready() != "" { // A balancer of connections cannot move one that a cache or a proxy keeps open.
+		w.Header().Set("Connection", "close")
+	}
 	switch handler := n.front.handler.Load(); {
 	case r.URL.Path == "/healthz":
 		answerCheck(w, r, "")

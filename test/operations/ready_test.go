@@ -45,6 +45,12 @@ func TestAStoppingNodeTakesPushesForItsWholeDrain(t *testing.T) {
 	if n.Signal(0) != nil {
 		t.Fatal("it has exited")
 	}
+	answer, err := http.Get(n.URL + "/healthz")
+	s.must(err)
+	answer.Body.Close()
+	if !answer.Close {
+		t.Error("it keeps connections open, so a cache or a proxy would not move to another node")
+	}
 	s.sendTo(n)
 	s.startWriters()()
 	s.awaitStatus("it to be shown as stopping", func(status catalog.Status) bool { return status.Nodes[1].State == "stopping" })

@@ -1,7 +1,7 @@
 // Package cache is `coppice cache`: an HTTP proxy for clients that are far from a cluster, its home. It is no member, and has
 // no credential. Every request goes home with its client's own token, and home judges it and gives every tip.
 //
-// It saves round trips by keeping connections open (home.go), and by answering Git's opening requests itself (opening.go).
+// It saves round trips by keeping connections open (home.go), and by answering itself what home always answers alike (opening.go).
 // It saves bytes by having packs and LFS files sent as recipes (service/recipe), which it expands (expand.go) from the parts
 // on its disk (disk.go). A part that it lacks is fetched once, however many clients wait for it (parts.go).
 package cache
@@ -20,7 +20,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/git/protocol"
@@ -75,7 +74,7 @@ func New(ctx context.Context, config Config) (*Cache, error) {
 	c := &Cache{home: newHome(upstream, config.Dial)}
 	c.parts = newParts(c.home, disk)
 	c.proxy = &httputil.ReverseProxy{
-		Rewrite: c.rewrite, Transport: newOpenings(c.home), FlushInterval: -1, ModifyResponse: c.modify, ErrorHandler: c.explain,
+		Rewrite: c.rewrite, Transport: openings{c.home}, FlushInterval: -1, ModifyResponse: c.modify, ErrorHandler: c.explain,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	go c.home.keepWarm(ctx)
@@ -108,11 +107,18 @@ func (c *Cache) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, "ok")
 		return
 	}
-	client := &pacedClient{ResponseWriter: w, body: r.Body, control: http.NewResponseController(w)}
+	client := &client{ResponseWriter: w, body: r.Body, control: http.NewResponseController(w)}
+	ctx := context.WithValue(r.Context(), clientKey{}, client)
+	if postsTo(r, serviceFetch) {
+		room, recipeBytes := c.parts.disk.reserve()
+		defer room.shrinkTo(0)
+		ctx = context.WithValue(ctx, roomKey{}, room)
+		r.Header.Set(recipe.RoomHeader, strconv.FormatInt(recipeBytes, 10))
+	}
 	if r.ContentLength != 0 {
 		r.Body = client
 	}
-	c.proxy.ServeHTTP(client, r)
+	c.proxy.ServeHTTP(client, r.WithContext(ctx))
 }
 
 func (c *Cache) rewrite(r *httputil.ProxyRequest) {
@@ -120,9 +126,6 @@ func (c *Cache) rewrite(r *httputil.ProxyRequest) {
 	r.Out.Header["X-Forwarded-For"] = r.In.Header["X-Forwarded-For"]
 	r.SetXForwarded()
 	r.Out.Header.Set(recipe.Header, gateway.Origin(r.In))
-	if postsTo(r.In, serviceFetch) {
-		r.Out.Header.Set(recipe.RoomHeader, strconv.FormatInt(spoolRoom(c.parts.disk), 10))
-	}
 }
 
 // postsTo reports whether a request is one to a service of Git.
@@ -142,8 +145,8 @@ func (c *Cache) modify(answer *http.Response) error {
 	case isFetch && status == http.StatusOK && answer.Header.Get("Content-Encoding") == "":
 		answer.Header.Del("Content-Length")
 		answer.ContentLength, answer.Body = -1, c.expand(answer, false)
-	case isFetch && status >= http.StatusBadRequest && status != http.StatusTooManyRequests && isGitWithToken(answer.Request):
-		// Home would have refused the advertisement, whose text Git shows. That of a POST it does not.
+	case isFetch && status >= http.StatusBadRequest && isGitWithToken(answer.Request):
+		// Git neither repeats a POST that is refused, nor shows the text.
 		return refusalOf(answer)
 	}
 	return nil
@@ -171,38 +174,10 @@ func (c *Cache) explain(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("Content-Type", "application/x-git-upload-pack-result")
 		_ = new(protocol.Position).BreakOff(w, message)
 	case postsTo(r, servicePush):
-		_, _ = io.Copy(io.Discard, w.(*pacedClient)) // Git reads no answer until it has sent all.
+		_, _ = io.Copy(io.Discard, w.(*client)) // Git reads no answer until it has sent all.
 		w.Header().Set("Content-Type", "application/x-git-receive-pack-result")
 		_ = protocol.NewSideband(w, protocol.Sideband64K).Fatal(message)
 	default:
 		http.Error(w, message, status)
 	}
 }
-
-// pacedClient is both directions of a request, which fail if the client stalls.
-type pacedClient struct {
-	http.ResponseWriter
-	control *http.ResponseController
-	// reading is held over each read, since the proxy may still be in one when explain takes over.
-	reading sync.Mutex
-	body    io.Reader
-}
-
-func (c *pacedClient) Read(p []byte) (int, error) {
-	c.reading.Lock()
-	defer c.reading.Unlock()
-	_ = c.control.SetReadDeadline(time.Now().Add(stallLimit)) // These fail only if the transfer will.
-	defer func() { _ = c.control.SetReadDeadline(time.Time{}) }()
-	return c.body.Read(p)
-}
-
-// Close leaves the body to the server.
-func (c *pacedClient) Close() error { return nil }
-
-func (c *pacedClient) Write(p []byte) (int, error) {
-	_ = c.control.SetWriteDeadline(time.Now().Add(stallLimit))
-	return c.ResponseWriter.Write(p)
-}
-
-// Unwrap lets the proxy flush.
-func (c *pacedClient) Unwrap() http.ResponseWriter { return c.ResponseWriter }

@@ -31,13 +31,13 @@ func TestEachCommandTakesFewLongTrips(t *testing.T) {
 			t.Errorf("a token's first clone, which is cold, took %d trips and %d bytes", trips, bytes)
 		}
 		for range 18 { // Each ends a connection.
-			if trips, bytes := s.cloneRightly(tip); trips != 2 || bytes > largeBytes/400 {
+			if trips, bytes := s.cloneRightly(tip); trips != 3 || bytes > largeBytes/400 {
 				t.Fatalf("a warm clone took %d trips and %d bytes", trips, bytes)
 			}
 		}
 		time.Sleep(time.Hour)
 		var err error
-		if trips, _ := s.cost(func() { _, err = s.list(cached, s.token) }); trips != 1 || err != nil {
+		if trips, _ := s.cost(func() { _, err = s.list(cached, s.token) }); trips != 2 || err != nil {
 			t.Errorf("after an idle hour, a listing took %d trips: %v", trips, err)
 		}
 		trips, _ := s.cost(func() {
@@ -49,7 +49,7 @@ func TestEachCommandTakesFewLongTrips(t *testing.T) {
 		if trips != 2 || err != nil {
 			t.Errorf("a push took %d trips: %v", trips, err)
 		}
-		if trips, _ := s.cloneRightly(s.Cluster.Record("refs/heads/small").Tip); trips != 2 {
+		if trips, _ := s.cloneRightly(s.Cluster.Record("refs/heads/small").Tip); trips != 3 {
 			t.Errorf("its fetch took %d trips", trips)
 		}
 	})

@@ -40,8 +40,8 @@ type disk struct {
 
 	mu    sync.Mutex
 	files *simplelru.LRU[recipe.Key, file]
-	// bytes counts those, and the files that are being written.
-	bytes int64
+	// bytes counts those, the files that are being written, and the spools. reserved is the sum of their rooms.
+	bytes, reserved int64
 }
 
 type file struct {
@@ -132,21 +132,35 @@ func (d *disk) get(part recipe.Part) []byte {
 	return data
 }
 
-// put keeps a part that is not here, if it can. Only one caller at a time may put a given key.
-func (d *disk) put(key recipe.Key, sealed []byte) {
-	bytes := roomFor(int64(len(sealed)))
+// claim counts some more bytes, and drops parts to make room for them. It counts them even if it fails.
+func (d *disk) claim(bytes int64) error {
 	isFull := space.Check(d.dir, bytes) != nil
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	most := d.most
-	if isFull { // The part can only take the place of others.
+	if isFull { // They can only take the place of others.
 		most = min(most, d.bytes)
 	}
 	fits := bytes <= most && d.shrinkTo(most-bytes)
 	d.bytes += bytes
-	d.mu.Unlock()
+	if !fits {
+		return space.ErrFull
+	}
+	return nil
+}
 
-	err := space.ErrFull
-	if fits {
+// unclaim undoes claims that are no part's.
+func (d *disk) unclaim(bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.bytes -= bytes
+}
+
+// put keeps a part that is not here, if it can. Only one caller at a time may put a given key.
+func (d *disk) put(key recipe.Key, sealed []byte) {
+	bytes := roomFor(int64(len(sealed)))
+	err := d.claim(bytes)
+	if err == nil {
 		err = writeFile(d.path(key), sealed)
 	}
 	if wasFailing := d.failing.Swap(err != nil); err != nil && !wasFailing {

@@ -27,8 +27,9 @@ func TestAPartThatGoesUnusedIsDeleted(t *testing.T) {
 }
 
 func TestASpoolKeepsItsOrderWithOrWithoutItsFile(t *testing.T) {
+	empty, _ := openDisk(t.TempDir(), 0)
 	for _, dir := range []string{t.TempDir(), os.DevNull} {
-		s := newSpool(dir)
+		s := newSpool(&disk{dir: dir, most: 1 << 30, files: empty.files})
 		const packets, packetBytes = 100, 50 << 10
 		for i := range packets {
 			packet := make([]byte, packetBytes)
@@ -44,5 +45,35 @@ func TestASpoolKeepsItsOrderWithOrWithoutItsFile(t *testing.T) {
 			}
 		}
 		s.close()
+	}
+}
+
+func TestSpoolsAndPartsTogetherStayWithinTheDisk(t *testing.T) {
+	const most, packetBytes = 8 << 20, 50 << 10
+	d, _ := openDisk(t.TempDir(), most)
+	for i := range most / packetBytes {
+		d.put(recipe.Key{byte(i)}, make([]byte, packetBytes))
+	}
+	var rooms []*room
+	var spools []*spool
+	for range 8 {
+		r, recipeBytes := d.reserve()
+		s := newSpool(d)
+		for range recipeBytes / packetBytes {
+			if err := s.push(make([]byte, packetBytes)); err != nil || s.spare > 0 || d.bytes > most {
+				t.Fatalf("the disk has %d bytes, and a spool %d of spare memory: %v", d.bytes, s.spare, err)
+			}
+		}
+		rooms, spools = append(rooms, r), append(spools, s)
+	}
+	for i, s := range spools {
+		if s.inFile == 0 {
+			t.Errorf("spool %d wrote nothing", i)
+		}
+		s.close()
+		rooms[i].shrinkTo(0)
+	}
+	if parts := int64(d.files.Len()) * roomFor(packetBytes); d.reserved != 0 || d.bytes != parts {
+		t.Errorf("%d bytes are still reserved, and %d counted for %d of parts", d.reserved, d.bytes, parts)
 	}
 }

@@ -50,6 +50,7 @@ var (
 // expansion turns one answer of home's into what the client would have been sent directly.
 type expansion struct {
 	parts *parts
+	room  *room
 	// isFile is set for a file of Git LFS, which the client takes with no framing.
 	isFile   bool
 	upstream io.Closer
@@ -76,6 +77,7 @@ func (c *Cache) expand(answer *http.Response, isFile bool) io.ReadCloser {
 	expanded, out := io.Pipe()
 	x := &expansion{parts: c.parts, isFile: isFile, upstream: answer.Body, in: bufio.NewReader(answer.Body), out: bufio.NewWriter(out)}
 	x.packets = protocol.NewReader(x.in)
+	x.room, _ = answer.Request.Context().Value(roomKey{}).(*room)
 	// The answer's own context ends when its body is closed.
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
@@ -106,6 +108,7 @@ func (x *expansion) run(ctx context.Context) error {
 		}
 		if next, _ := x.in.Peek(len("PACK")); string(next) == "PACK" { // The client has asked for no sideband.
 			x.position.Advance(next)
+			x.room.shrinkTo(0)
 			_, err := io.Copy(x.out, x.in)
 			return err
 		}
@@ -123,6 +126,10 @@ func (x *expansion) run(ctx context.Context) error {
 			return x.follow(ctx, payload[1:])
 		default:
 			packet = append(fmt.Appendf(packet[:0], "%04x", len("0000")+len(payload)), payload...)
+		}
+		if isPlainPack := len(payload) > 1 && payload[0] == bandData; isPlainPack && x.room != nil {
+			x.room.shrinkTo(0)
+			x.room = nil
 		}
 		if _, err := x.Write(packet); err != nil {
 			return err
@@ -145,7 +152,7 @@ func (x *expansion) follow(ctx context.Context, first []byte) error {
 	x.lastHeard.Store(new(time.Now()))
 
 	ctx, fail := context.WithCancelCause(ctx)
-	spool := newSpool(x.parts.disk.dir)
+	spool := newSpool(x.parts.disk)
 	batches := make(chan []step, min(batchesAhead, x.parts.disk.most/4/batchBytes))
 	var stages sync.WaitGroup
 	stages.Go(func() {
@@ -184,10 +191,17 @@ func (x *expansion) listen(spool *spool) error {
 			return refusal(strings.TrimSpace(string(payload[1:])))
 		}
 		x.lastHeard.Store(new(time.Now()))
-		if s, _ := recipe.ParseStep(payload[1:]); payload[0] == recipe.Band && s.Kind == recipe.Ticket {
+		var s recipe.Step
+		if payload[0] == recipe.Band {
+			s, _ = recipe.ParseStep(payload[1:]) // plan reports what is malformed.
+		}
+		if s.Kind == recipe.Ticket {
 			x.lastTicket.Store(&s.Ticket)
 		} else if err := spool.push(payload); err != nil {
 			return err
+		}
+		if s.Kind == recipe.End {
+			x.room.shrinkTo(spool.inFile) // Only this goroutine changes that.
 		}
 	}
 }

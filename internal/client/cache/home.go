@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,12 +20,14 @@ import (
 )
 
 const (
-	// spareConns are kept open, since a handshake is one or two more long trips. Up to maxIdleConns stay for idleLife.
-	spareConns, maxIdleConns = 16, 512
+	// spareConns are kept fresh, since a handshake is one or two more long trips. Up to maxIdleConns stay for idleLife.
+	spareConns, maxIdleConns = 4, 512
 	idleLife                 = 45 * time.Second
-	// Each probeInterval the connection that has been idle longest is used. Home is away if nothing at all comes from it
-	// in the awayAfter that follows.
-	probeInterval, awayAfter = 2 * time.Second, 10 * time.Second
+	// A connection stays with the node that it first reached, which closes it with any answer once it is not ready. So one is
+	// fresh, and carries a client's request, only for freshFor after it was last asked something. That is less than a node's drain.
+	freshFor = 2 * time.Second
+	// The spare ones are renewed each probeInterval. Home is away if nothing at all comes from it in the awayAfter that follows.
+	probeInterval, awayAfter = time.Second, 10 * time.Second
 	// maxResentBytes bounds a fetch's request that is kept to be sent again.
 	maxResentBytes = 64 << 10
 )
@@ -43,7 +46,7 @@ type home struct {
 	heard atomic.Int64
 
 	mu sync.Mutex
-	// idle is in order of last use. warming counts the probes that will add to it.
+	// idle is in order of when each was last asked. warming counts the probes that will add to it.
 	idle    []idleConn
 	warming int
 	// present ends when home is found to be away, and with it every open request.
@@ -55,7 +58,7 @@ type home struct {
 
 type idleConn struct {
 	*http.ClientConn
-	since time.Time
+	asked time.Time
 }
 
 func newHome(at *url.URL, dial func(ctx context.Context, network, address string) (net.Conn, error)) *home {
@@ -87,22 +90,21 @@ func (c heardConn) Read(p []byte) (int, error) {
 
 // RoundTrip implements http.RoundTripper. A read that fails on an old connection is sent once more, on a new one.
 func (h *home) RoundTrip(r *http.Request) (*http.Response, error) {
-	conn := h.take(false)
 	isShortFetch := postsTo(r, serviceFetch) && r.ContentLength > 0 && r.ContentLength <= maxResentBytes
-	if mayResend := r.Method == http.MethodGet && r.ContentLength == 0 || isShortFetch; conn == nil || !mayResend {
-		return h.send(conn, r)
+	if mayResend := r.Method == http.MethodGet && r.ContentLength == 0 || isShortFetch; !mayResend {
+		return h.send(h.take(0, freshFor), r)
 	}
 	first, second := *r, *r
 	if isShortFetch {
 		body, err := io.ReadAll(r.Body)
 		if err != nil {
-			h.put(conn)
 			return nil, err
 		}
 		first.Body, second.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
 	}
+	conn := h.take(0, freshFor)
 	answer, err := h.send(conn, &first)
-	if err == nil || errors.Is(err, errAway) || r.Context().Err() != nil {
+	if err == nil || conn == nil || errors.Is(err, errAway) || r.Context().Err() != nil {
 		return answer, err
 	}
 	return h.send(nil, &second)
@@ -114,7 +116,9 @@ func (h *home) send(conn *http.ClientConn, r *http.Request) (answer *http.Respon
 	h.mu.Lock()
 	unwatch := context.AfterFunc(h.present, func() { cancel(errAway) })
 	h.mu.Unlock()
+	takeBack := func() {}
 	end := func() {
+		takeBack()
 		unwatch()
 		cancel(nil)
 	}
@@ -125,6 +129,15 @@ func (h *home) send(conn *http.ClientConn, r *http.Request) (answer *http.Respon
 			return nil, fmt.Errorf("%w: %w", errUnsent, cmp.Or(context.Cause(ctx), err))
 		}
 	}
+	if from, has := ctx.Value(clientKey{}).(*client); has {
+		takeBack = from.leaveToHome()
+		conn.SetStateHook(func(conn *http.ClientConn) { // RoundTrip reports no failure until a read of the upload has returned.
+			if conn.Err() != nil {
+				takeBack()
+			}
+		})
+	}
+	asked := time.Now()
 	if answer, err = conn.RoundTrip(r.WithContext(ctx)); err != nil {
 		defer end()
 		_ = conn.Close()
@@ -133,7 +146,7 @@ func (h *home) send(conn *http.ClientConn, r *http.Request) (answer *http.Respon
 	body := answer.Body
 	answer.Body = closingBody{body, sync.OnceFunc(func() {
 		_ = body.Close() // That closes the connection too, unless all has been read.
-		h.put(conn)
+		h.put(idleConn{conn, asked})
 		end()
 	})}
 	return answer, nil
@@ -149,53 +162,56 @@ func (b closingBody) Close() error {
 	return nil
 }
 
-// take returns the connection that was used last, or else first, or nil if none is idle.
-func (h *home) take(oldest bool) *http.ClientConn {
+// take returns the idle connection that was asked last, among those of an age, or nil.
+func (h *home) take(leastAge, mostAge time.Duration) *http.ClientConn {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.idle = slices.DeleteFunc(h.idle, func(conn idleConn) bool {
-		if time.Since(conn.since) > idleLife {
+		if time.Since(conn.asked) > idleLife {
 			_ = conn.Close()
 		}
 		return conn.Err() != nil
 	})
-	if len(h.idle) == 0 {
+	i := h.firstSince(time.Now().Add(-leastAge)) - 1
+	if i < 0 || time.Since(h.idle[i].asked) > mostAge {
 		return nil
-	}
-	i := len(h.idle) - 1
-	if oldest {
-		i = 0
 	}
 	conn := h.idle[i].ClientConn
 	h.idle = slices.Delete(h.idle, i, i+1)
 	return conn
 }
 
-func (h *home) put(conn *http.ClientConn) {
+// firstSince returns the place of the first idle connection that was asked after a time. It is called with mu held.
+func (h *home) firstSince(t time.Time) int {
+	return sort.Search(len(h.idle), func(i int) bool { return h.idle[i].asked.After(t) })
+}
+
+func (h *home) put(conn idleConn) {
+	conn.SetStateHook(nil)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if conn.Available() == 0 || len(h.idle) >= maxIdleConns {
 		_ = conn.Close()
 		return
 	}
-	h.idle = append(h.idle, idleConn{conn, time.Now()})
+	h.idle = slices.Insert(h.idle, h.firstSince(conn.asked), conn)
 }
 
-// keepWarm probes home, and opens as many connections as are lacking, until ctx ends.
+// keepWarm probes home on as many connections as will be lacking, until ctx ends. It takes none that is still fresh.
 func (h *home) keepWarm(ctx context.Context) {
 	for ticks := time.Tick(probeInterval); ; {
 		h.mu.Lock()
-		lacking := max(spareConns-len(h.idle)-h.warming, 0)
-		h.warming += 1 + lacking
+		young := len(h.idle) - h.firstSince(time.Now().Add(-probeInterval/2))
+		lacking := max(spareConns-young-h.warming, 1)
+		h.warming += lacking
 		h.mu.Unlock()
-		go h.probe(ctx, h.take(true))
 		for range lacking {
-			go h.probe(ctx, nil)
+			go h.probe(ctx, h.take(freshFor, idleLife))
 		}
 		select {
 		case <-ticks:
 		case <-ctx.Done():
-			for conn := h.take(true); conn != nil; conn = h.take(true) {
+			for conn := h.take(0, idleLife); conn != nil; conn = h.take(0, idleLife) {
 				_ = conn.Close()
 			}
 			return

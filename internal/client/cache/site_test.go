@@ -2,6 +2,7 @@ package cache_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,7 @@ import (
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/test/simulation/network"
 )
 
@@ -58,10 +61,14 @@ type site struct {
 	server  io.Closer
 	stop    func()
 	carried atomic.Int64
+	// user, if set, is the user name of every request.
+	user string
 	// direct has the pack that home gives for a commit.
 	direct map[object.ID][]byte
 	// posts counts the pushes that have reached home.
 	posts atomic.Int64
+	// offered is the sum of the rooms that home has been told of.
+	offered atomic.Int64
 	// tamper, if set, is shown all that the cache reads from home.
 	tamper atomic.Pointer[func(net.Conn, []byte) error]
 }
@@ -99,6 +106,9 @@ func (s *site) startHome() {
 	server := gateway.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/git-receive-pack") {
 			s.posts.Add(1)
+		}
+		if room, err := strconv.ParseInt(r.Header.Get(recipe.RoomHeader), 10, 64); err == nil {
+			s.offered.Add(room)
 		}
 		handler.ServeHTTP(w, r)
 	}))
@@ -189,7 +199,7 @@ func (s *site) open(at, token, method, path string, body []byte, header ...strin
 		r.Header.Set(header[i], header[i+1])
 	}
 	if token != "" {
-		r.SetBasicAuth(rand.Text(), token)
+		r.SetBasicAuth(cmp.Or(s.user, rand.Text()), token)
 	}
 	answer, err := s.client.Do(r)
 	if err != nil {
@@ -241,14 +251,20 @@ func (s *site) list(at, token string) ([]protocol.Ref, error) {
 
 // openPack asks for all that a commit reaches.
 func (s *site) openPack(at, token string, want object.ID) (io.ReadCloser, error) {
-	request := protocol.FetchRequest{Wants: []object.ID{want}, Done: true, NoProgress: true}
+	return s.openFetch(at, token, protocol.FetchRequest{Wants: []object.ID{want}, Done: true, NoProgress: true})
+}
+
+// openFetch returns the pack that answers a request.
+func (s *site) openFetch(at, token string, request protocol.FetchRequest) (io.ReadCloser, error) {
 	body, err := s.open(at, token, http.MethodPost, "git-upload-pack", encode(request.Write))
 	if err != nil {
 		return nil, err
 	}
 	packets := protocol.NewReader(body)
-	if _, _, err := packets.Line(); err != nil {
-		return nil, errors.Join(err, body.Close())
+	for line := []byte(nil); string(line) != "packfile"; {
+		if _, line, err = packets.Line(); err != nil {
+			return nil, errors.Join(err, body.Close())
+		}
 	}
 	return struct {
 		io.Reader

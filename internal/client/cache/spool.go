@@ -19,18 +19,9 @@ const (
 
 var spareInUse atomic.Int64
 
-// spoolRoom is the size of the largest recipe that home may send. It sends a plain answer in place of a larger one.
-func spoolRoom(d *disk) int64 {
-	room, err := space.Measure(d.dir)
-	if err != nil || d.failing.Load() {
-		return spoolMemoryBytes
-	}
-	return spoolMemoryBytes + min(max(room.Room(), 0), spoolFileBytes)
-}
-
 // spool is a queue of packets whose writer never waits. So home's tickets, and its refusal, never queue behind a slow client.
 type spool struct {
-	dir string
+	disk *disk
 	// ready has a value if the queue may have grown.
 	ready chan struct{}
 
@@ -50,7 +41,7 @@ type spooled struct {
 	bytes  int
 }
 
-func newSpool(dir string) *spool { return &spool{dir: dir, ready: make(chan struct{}, 1)} }
+func newSpool(d *disk) *spool { return &spool{disk: d, ready: make(chan struct{}, 1)} }
 
 func (s *spool) push(packet []byte) error {
 	s.mu.Lock()
@@ -75,16 +66,21 @@ func (s *spool) takeSpare(bytes int64) bool {
 	return spareInUse.Add(bytes) <= spareBytes
 }
 
-func (s *spool) write(packet []byte) (err error) {
-	if s.file == nil {
-		if s.file, err = space.NewScratch(s.dir); err != nil {
-			return err
-		}
+func (s *spool) write(packet []byte) error {
+	bytes := int64(len(packet))
+	err := s.disk.claim(bytes)
+	if err == nil && s.file == nil {
+		s.file, err = space.NewScratch(s.disk.dir)
 	}
-	if _, err = s.file.Write(packet); err == nil {
-		s.inFile += int64(len(packet))
+	if err == nil {
+		_, err = s.file.Write(packet)
 	}
-	return err
+	if err != nil {
+		s.disk.unclaim(bytes)
+		return err
+	}
+	s.inFile += bytes
+	return nil
 }
 
 // pop waits for the next packet. It is for one goroutine.
@@ -118,4 +114,5 @@ func (s *spool) close() {
 	if s.file != nil {
 		_ = s.file.Close() // It has no name, and nothing more is read.
 	}
+	s.disk.unclaim(s.inFile)
 }

@@ -8,14 +8,13 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // A distant cache passes on its clients' requests with their own tokens, and is answered with recipes (service/recipe).
@@ -23,20 +22,9 @@ import (
 
 func isFromCache(r *http.Request) bool { return len(r.Header[recipe.Header]) > 0 }
 
-// capabilitiesLife is for how long a cache may repeat them, unless their token expires sooner.
-const capabilitiesLife = 7 * 24 * time.Hour
-
-// noteCache takes what a cache says of a Git request, and says whether it may repeat the answer.
-func (x *exchange) noteCache(r *http.Request, answer http.Header) {
+// noteCache takes what a cache says of a Git request.
+func (x *exchange) noteCache(r *http.Request) {
 	x.cacheRoom, _ = strconv.ParseInt(r.Header.Get(recipe.RoomHeader), 10, 64) // With none, it gets plain answers.
-	hasOnlyCapabilities := x.op == opAdvertiseFetch && protocol.Version(r.Header.Get("Git-Protocol")) == 2
-	if hasOnlyCapabilities && !x.Repo.FormatUnsettled { // They name the object format.
-		life := capabilitiesLife
-		if !x.Who.Expires.IsZero() {
-			life = min(life, x.Who.Expires.Sub(clock.Now()))
-		}
-		answer.Set(recipe.LastingHeader, strconv.Itoa(int(life.Seconds())))
-	}
 }
 
 // serveParts answers a request for parts of a recipe. The ticket is its credential.
@@ -74,11 +62,26 @@ func readLinks(w http.ResponseWriter, r *http.Request, c *Call) ([]byte, error) 
 // minFileRecipeBytes is about what a connection sends in one round trip. To miss a smaller file would double its time.
 const minFileRecipeBytes = 16 << 10
 
-// sendFileRecipe sends a range of a file of Git LFS.
-func (g *Gateway) sendFileRecipe(ctx context.Context, out *bufio.Writer, c *Call, file packstore.Location, from, to int64) error {
-	steps := g.recipes.NewWriter(ctx, protocol.NewSideband(out, protocol.Sideband64K), recipe.Order{
-		Grant: recipe.Grant{Repo: c.Repo.ID, Holder: c.Who.Issue()}, StoredBytes: to - from, Flush: out.Flush,
+// idle gives back the permits and the plan's memory of a request that only stays open for a cache.
+func (c *Call) idle(ctx context.Context) {
+	c.permits.end()
+	budget.Unkeep(ctx)
+}
+
+// beginFileRecipe returns nil if so many bytes of a file of Git LFS are to be sent as they are. It flushes nothing.
+func (g *Gateway) beginFileRecipe(r *http.Request, out *bufio.Writer, c *Call, bytes int64) *recipe.Writer {
+	if !isFromCache(r) || bytes < minFileRecipeBytes || !g.recipes.Works() {
+		return nil
+	}
+	return g.recipes.NewWriter(r.Context(), protocol.NewSideband(out, protocol.Sideband64K), recipe.Order{
+		Grant: recipe.Grant{Repo: c.Repo.ID, Holder: c.Who.Issue()}, Caller: c.caller(),
+		ContentBytes: bytes, Flush: out.Flush, Idle: c.permits.end,
 	})
+}
+
+// sendFileRecipe sends a range of such a file.
+func sendFileRecipe(steps *recipe.Writer, out *bufio.Writer, file packstore.Location, from, to int64) error {
+	defer steps.Release()
 	if err := cmp.Or(steps.Name(file, from, to), steps.Close()); err != nil || steps.StaysOpen() {
 		return err
 	}

@@ -112,7 +112,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 			x.out.header = header
 		}
 		if isFromCache(r) {
-			x.noteCache(r, header)
+			x.noteCache(r)
 		}
 		return g.exchangeHTTP(ctx, x, r, route, control)
 	})

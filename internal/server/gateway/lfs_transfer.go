@@ -93,10 +93,14 @@ func (g *Gateway) lfsDownload(w http.ResponseWriter, r *http.Request, c *Call) e
 	}
 	w.WriteHeader(status)
 	out := bufio.NewWriterSize(paced(w, control), int(min(to-from, lfsWriteBytes)))
-	if isWorthRecipe := isFromCache(r) && to-from >= minFileRecipeBytes; isWorthRecipe && record.IsSoundFile() && g.recipes.Works() {
+	var steps *recipe.Writer
+	if record.IsSoundFile() {
+		steps = g.beginFileRecipe(r, out, c, to-from)
+	}
+	if steps != nil {
 		header.Set(recipe.LengthHeader, header.Get("Content-Length"))
 		header.Del("Content-Length")
-		return explainLFS(g.sendFileRecipe(ctx, out, c, record.Line.Packs[0].Location, from, to))
+		return explainLFS(sendFileRecipe(steps, out, record.Line.Packs[0].Location, from, to))
 	}
 	if err := lfsdb.Copy(ctx, g.ObjectDB, out, record, from, to); err != nil {
 		return explainLFS(err)

@@ -73,7 +73,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := x.permits.enterNode(ctx); err != nil {
 			return err
 		}
-		req := g.fetchRequest(x, args)
+		req := g.fetchRequest(ctx, x, args)
 		notice, told := g.Lister.Notice(ctx, x.Caller)
 		req.Notice += notice
 		if notice == "" && (g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtLeader(ctx, x, req)) {
@@ -114,7 +114,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
-	req := g.fetchRequest(x, args)
+	req := g.fetchRequest(ctx, x, args)
 	notice, told := g.Lister.Notice(ctx, x.Caller)
 	req.Notice += notice
 	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, req, x.stateless)
@@ -122,12 +122,12 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	return g.fetched(x, served, err)
 }
 
-func (g *Gateway) fetchRequest(x *exchange, args *protocol.FetchRequest) fetch.Request {
+func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
 	req := g.fetchBy(x.Call)
 	req.Args, req.Origin, req.Flush = args, x.origin, x.out.sendEarly
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) }
 	if x.cacheRoom > 0 && g.recipes.Works() {
-		req.Recipes, req.RecipeBytes = g.recipes, x.cacheRoom
+		req.Recipes, req.RecipeBytes, req.Idle = g.recipes, x.cacheRoom, func() { x.idle(ctx) }
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0

@@ -67,14 +67,15 @@ func (p *picker) baseOf(ctx context.Context, e objectdb.Entry) (object.ID, error
 // as when a clone is deepened: the push that stored the entry had no chance to try that base.
 func (p *picker) place(e *pick) {
 	canEncode := p.canLeanOn(e.old, e.Type) && p.depths[e.old] < maxNewDepth
+	mayGain := canEncode && e.Size <= objectdb.MaxCachedObjectBytes
 	switch {
-	case e.base.IsZero() && !(canEncode && mayInclude(p.removals.parents, e.Entry)) || p.canLeanOn(e.base, e.Type):
+	case e.base.IsZero() && !(mayGain && mayInclude(p.removals.parents, e.Entry)) || p.canLeanOn(e.base, e.Type):
 		p.copyEntry(e.Entry, e.base)
 		if depth := p.depths[e.base]; depth > 0 {
 			p.depths[e.ID] = depth + 1
 		}
 	case canEncode:
-		p.encode(encoding{scope: e.scope, id: e.ID, base: e.old}, e.End-e.Offset)
+		p.encodeLikely(encoding{scope: e.scope, id: e.ID, base: e.old}, e.Size, e.End-e.Offset)
 		p.depths[e.ID] = p.depths[e.old] + 1
 	default:
 		p.encode(encoding{scope: e.scope, id: e.ID}, e.Size)

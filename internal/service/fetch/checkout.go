@@ -72,9 +72,29 @@ func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, parts ...pa
 		p.skipNumbers(run.End - run.Offset)
 		return p.spillIfLarge(ctx, p.usage, p.encoder.scratchDir)
 	}, func(leftOut pack.Entry) error {
-		p.encode(encoding{scope: scope, id: leftOut.ID}, leftOut.Size)
+		if err := p.addLeftOut(ctx, scope, leftOut); err != nil {
+			return err
+		}
 		return p.spillIfLarge(ctx, p.usage, p.encoder.scratchDir)
 	})
+}
+
+// addLeftOut plans a large file, which the snapshot leaves on its line. It is looked up only as it is sent, unless the
+// answer may be a recipe. One that is stored whole is then only named, and must not count against the cache's room.
+func (p *picker) addLeftOut(ctx context.Context, scope objectdb.Scope, leftOut pack.Entry) error {
+	e := encoding{scope: scope, id: leftOut.ID}
+	if p.mayBeRecipe {
+		stored, err := scope.Entry(ctx, leftOut.ID)
+		if err != nil {
+			return err
+		}
+		if e.isCopied(stored) {
+			p.copyEntry(stored, object.ID{})
+			return nil
+		}
+	}
+	p.encode(e, leftOut.Size)
+	return nil
 }
 
 // mark adds some parts to a checkout. It opens only the trees that it cannot add whole, which are left to the walk.

@@ -161,6 +161,8 @@ type Request struct {
 	// Recipes is set if the caller is a distant cache, which takes a recipe of up to RecipeBytes in place of a long pack.
 	Recipes     *recipe.Server
 	RecipeBytes int64
+	// Idle is called once a recipe has been written whose request stays open, and so needs no permit.
+	Idle func()
 }
 
 // Served is what came of a Request.

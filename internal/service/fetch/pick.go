@@ -37,7 +37,9 @@ type picker struct {
 	usage  *usage
 	filter filter
 	kept   *lasting
-	thin   bool
+	// mayBeRecipe says that the client is a distant cache.
+	mayBeRecipe bool
+	thin        bool
 	// noteTree lets the client ask later for the tree of a commit on a private line.
 	noteTree func(context.Context, objectdb.Root)
 	fates    map[object.ID]fate
@@ -74,7 +76,8 @@ type pick struct {
 func (s *session) newPicker() *picker {
 	return &picker{
 		plan: s.newPlan("walk"), usage: s.usage, filter: s.filter, kept: s.kept, thin: s.thin, noteTree: s.noteTree,
-		fates: map[object.ID]fate{}, depths: map[object.ID]int{}, encoder: s.fetcher.encoder,
+		mayBeRecipe: s.Recipes != nil,
+		fates:       map[object.ID]fate{}, depths: map[object.ID]int{}, encoder: s.fetcher.encoder,
 	}
 }
 

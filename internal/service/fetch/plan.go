@@ -32,8 +32,8 @@ type plan struct {
 	// method labels the metrics.
 	method               string
 	objects, copiedBytes int64
-	// encodedBytes is a guess at the size of the entries that are yet to be made.
-	encodedBytes int64
+	// encodedBytes is a guess at the size of the entries that are yet to be made, and mostEncodedBytes is a bound.
+	encodedBytes, mostEncodedBytes int64
 	// The first pieces may be in a spill.
 	spill  *spill
 	pieces []piece
@@ -73,9 +73,15 @@ func (p *plan) copyEntry(e objectdb.Entry, base object.ID) {
 	p.number(e.ID, base, e.End-e.Offset)
 }
 
-func (p *plan) encode(e encoding, bytes int64) {
+// encode takes the size of the object, which may have to be sent whole.
+func (p *plan) encode(e encoding, size int64) { p.encodeLikely(e, size, size) }
+
+// encodeLikely is encode for an entry that is likely to take some other number of bytes.
+func (p *plan) encodeLikely(e encoding, size, likelyBytes int64) {
+	const framingBytes, deflatedPerExtraByte = 64, 1000
 	p.objects++
-	p.encodedBytes += bytes
+	p.encodedBytes += likelyBytes
+	p.mostEncodedBytes += size + size/deflatedPerExtraByte + framingBytes
 	p.pieces = append(p.pieces, piece{encode: &e})
 	p.number(e.id, e.base, 0)
 }

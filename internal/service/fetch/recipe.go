@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -18,16 +19,31 @@ func (p *plan) isWorthRecipe(roomBytes int64) bool {
 	if p.spill != nil {
 		pieces += len(p.spill.sizes) * batchPacks
 	}
-	isBounded := p.encodedBytes+recipe.MostBytes(pieces, p.copiedBytes) <= roomBytes && p.objects <= math.MaxUint32
+	isBounded := p.mostEncodedBytes+recipe.MostBytes(pieces, p.copiedBytes) <= roomBytes && p.objects <= math.MaxUint32
 	return p.copiedBytes+p.encodedBytes > minRecipeBytes && p.links == nil && isBounded
 }
 
-// writeRecipe names the stored runs of a plan, and writes the rest. It reads only what is too small to name.
-func (x *exchange) writeRecipe(ctx context.Context, p *plan) error {
-	steps := x.request.Recipes.NewWriter(ctx, x.band, recipe.Order{
-		Grant:       recipe.Grant{Repo: x.request.Repo.ID, Holder: x.request.Credential},
-		StoredBytes: p.copiedBytes + p.encodedBytes, ChecksumBytes: p.format.Size(), Flush: x.flush,
+// beginRecipe returns nil if the plan is to be sent as it is.
+func (x *exchange) beginRecipe(ctx context.Context, p *plan, framing protocol.Framing) *recipe.Writer {
+	r := x.request
+	if r.Recipes == nil || framing != protocol.Sideband64K || !p.isWorthRecipe(r.RecipeBytes) {
+		return nil
+	}
+	return r.Recipes.NewWriter(ctx, x.band, recipe.Order{
+		Grant: recipe.Grant{Repo: r.Repo.ID, Holder: r.Credential}, Caller: r.Caller,
+		ContentBytes: p.copiedBytes + p.mostEncodedBytes, ChecksumBytes: p.format.Size(), Flush: x.flush,
+		Idle: func() {
+			p.close()
+			if r.Idle != nil {
+				r.Idle()
+			}
+		},
 	})
+}
+
+// writeRecipe names the stored runs of a plan, and writes the rest. It reads only what is too small to name.
+func (x *exchange) writeRecipe(ctx context.Context, p *plan, steps *recipe.Writer) error {
+	defer steps.Release()
 	packfile.NewWriter(p.format, steps, uint32(p.objects)) // for its header
 	s := sender{out: steps, recipe: steps, prefetcher: prefetcher{encoder: x.encoder}}
 	err := s.writeAll(ctx, p)

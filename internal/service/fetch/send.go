@@ -46,8 +46,8 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 		s.reader.Confine(s.gap.needed)
 	}
 	begin()
-	if s.Recipes != nil && framing == protocol.Sideband64K && p.isWorthRecipe(s.RecipeBytes) {
-		err = x.writeRecipe(ctx, p)
+	if steps := x.beginRecipe(ctx, p, framing); steps != nil {
+		err = x.writeRecipe(ctx, p, steps)
 	} else if err = p.write(ctx, &turnTaker{Writer: x.band, cores: x.cores}, x.encoder); err == nil {
 		err = x.band.Close()
 	}

@@ -80,10 +80,12 @@ func (p *plan) spillIfLarge(ctx context.Context, usage *usage, dir string) error
 	return err
 }
 
+// close lets go of the pieces. It may be called again.
 func (p *plan) close() {
 	if p.spill != nil {
 		_ = p.spill.file.Close() // It has no name, and nothing more is read.
 	}
+	p.spill, p.pieces = nil, nil
 }
 
 // batches yields the pieces of a plan, wherever they are.

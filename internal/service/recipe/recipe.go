@@ -36,8 +36,6 @@ const (
 	Header = "Coppice-Cache"
 	// RoomHeader says how many bytes of a fetch's recipe the cache can take in ahead of its client.
 	RoomHeader = "Coppice-Room"
-	// LastingHeader is on an advertisement that a cache may repeat to the same token. It says for how many seconds.
-	LastingHeader = "Coppice-Lasting"
 	// LengthHeader takes the place of Content-Length if a file of Git LFS is sent as a recipe.
 	LengthHeader = "Coppice-Length"
 

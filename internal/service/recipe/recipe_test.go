@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"io"
 	"reflect"
 	"slices"
 	"testing"
@@ -158,6 +159,34 @@ func FuzzParseStep(f *testing.F) {
 		step, err := ParseStep(payload)
 		if again, _ := ParseStep(step.encode()); err == nil && (!reflect.DeepEqual(step, again) || step.Part.Bytes > maxPartBytes) {
 			t.Errorf("%+v became %+v", step, again)
+		}
+	})
+}
+
+func TestOpenRecipesAreBoundedInNumberAndInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, idle := newShelf(t), false
+		begin := func(credential string) *Writer {
+			return s.NewWriter(t.Context(), protocol.NewSideband(io.Discard, protocol.Sideband64K), Order{
+				Caller: admit.Caller{Credential: credential}, ContentBytes: ShortBytes + 1,
+				Flush: func() error { return nil }, Idle: func() { idle = true },
+			})
+		}
+		var last *Writer
+		for range maxOpenPerCaller {
+			last = begin("greedy")
+		}
+		if last == nil || begin("greedy") != nil || begin("other") == nil {
+			t.Fatal("the bound is not each credential's")
+		}
+		began := time.Now()
+		err := last.Close()
+		if took := time.Since(began); !errors.Is(err, errTooSlow) || !idle || took < time.Duration(ShortBytes>>10)*time.Second {
+			t.Errorf("it ended after %v, idle %v: %v", took, idle, err)
+		}
+		last.Release()
+		if begin("greedy") == nil {
+			t.Error("its place was not given back")
 		}
 	})
 }

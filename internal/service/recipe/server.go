@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/store/packstore"
@@ -13,8 +14,11 @@ import (
 )
 
 const (
+	// maxOpen recipes may stay open on a node, and maxOpenPerCaller of one credential (I7).
+	maxOpen, maxOpenPerCaller = 4096, 1024
+
 	// maxSenders answer requests for parts at once, and each reads partsAhead ahead (I7). They have a queue of their own, since
-	// the open requests that wait for them may have all the permits for downloads.
+	// the requests that are still writing recipes may have all the permits for downloads.
 	maxSenders, maxWaiting = 128, 8192
 	partsAhead             = 8
 
@@ -22,17 +26,22 @@ const (
 	MaxRequestBytes = MaxLinks * (maxLinkBytes + 2)
 )
 
-// Server makes recipes and serves their parts. It keeps nothing, so any gateway can serve another's.
+// Server makes recipes and serves their parts. It keeps nothing of them, so any gateway can serve another's.
 type Server struct {
 	packs   packstore.Store
 	key     func() []byte
 	grace   func() time.Duration
 	senders *admit.Queues[struct{}]
+	open    admit.Shares
+	allOpen atomic.Int64
 }
 
 // NewServer takes the key that all gateways share, which is nil while there is none, and the grace period.
 func NewServer(packs packstore.Store, key func() []byte, grace func() time.Duration) *Server {
-	return &Server{packs, key, grace, admit.NewQueues[struct{}]("parts", maxSenders, maxWaiting).WithSpares()}
+	return &Server{
+		packs: packs, key: key, grace: grace, open: admit.Shares{Most: maxOpenPerCaller},
+		senders: admit.NewQueues[struct{}]("parts", maxSenders, maxWaiting).WithSpares(),
+	}
 }
 
 // Works reports whether recipes can be made. A nil Server makes none.

@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/wait"
@@ -19,6 +20,11 @@ var (
 	// minPartBytes is the least that is worth a link, and a file on the cache's disk.
 	minPartBytes = limit.Of(512, 64)
 )
+
+// A cache says nothing of its client's pace. So an open recipe lasts as long as the slowest direct answer may.
+const slowestBytesPerSecond, slackTime = 1 << 10, 2 * time.Minute
+
+var errTooSlow = errors.New("the answer was taken at under 1 KiB a second")
 
 // maxRanges keeps a link within maxLinkBytes, since a bound in a window takes three bytes at most.
 const maxRanges = 128
@@ -32,11 +38,14 @@ func MostBytes(ranges int, storedBytes int64) int64 {
 // Order describes an answer.
 type Order struct {
 	Grant
-	// StoredBytes is the most that will be named, and ChecksumBytes is the size of the hash that the cache is to append.
-	StoredBytes   int64
+	Caller admit.Caller
+	// ContentBytes is the most that will be named or written, and ChecksumBytes is the size of the hash that the cache is to append.
+	ContentBytes  int64
 	ChecksumBytes int
 	// Flush sends all that has been written to the band.
 	Flush func() error
+	// Idle gives back what the request needed for its work, once it only stays open.
+	Idle func()
 }
 
 // Writer makes one recipe. After a failure, every call returns that failure.
@@ -58,9 +67,14 @@ type Writer struct {
 // source is an extent, and the pack of which it was read.
 type source struct{ pack, extent packstore.Location }
 
-// NewWriter begins a recipe, if the Server Works. The context is that of the request's reads.
+// NewWriter begins a recipe, if the Server Works. The context is that of the request's reads. It returns nil if too many
+// are open, and the answer must then be a plain one, which goes at its reader's pace. Otherwise the caller must Release it.
 func (s *Server) NewWriter(ctx context.Context, band *protocol.Sideband, order Order) *Writer {
 	w := &Writer{ctx: ctx, server: s, band: band, order: order, key: s.key(), named: map[packstore.Name]source{}}
+	if !w.countOpen(1) {
+		w.Release()
+		return nil
+	}
 	rand.Read(w.order.recipe[:])
 	w.step(Step{Kind: Start, ChecksumBytes: order.ChecksumBytes, StaysOpen: w.StaysOpen()})
 	w.beat()
@@ -68,7 +82,19 @@ func (s *Server) NewWriter(ctx context.Context, band *protocol.Sideband, order O
 }
 
 // StaysOpen reports whether Close waits for the cache to hang up.
-func (w *Writer) StaysOpen() bool { return w.order.StoredBytes > ShortBytes }
+func (w *Writer) StaysOpen() bool { return w.order.ContentBytes > ShortBytes }
+
+// countOpen reports whether the caller and the node are still within their bounds.
+func (w *Writer) countOpen(change int64) bool {
+	if !w.StaysOpen() {
+		return true
+	}
+	byCaller, onNode := w.server.open.Add(w.order.Caller.Credential, change), w.server.allOpen.Add(change) <= maxOpen
+	return byCaller && onNode
+}
+
+// Release makes room for another recipe.
+func (w *Writer) Release() { w.countOpen(-1) }
 
 func (w *Writer) step(s Step) {
 	if w.err == nil {
@@ -151,7 +177,10 @@ func (w *Writer) Close() error {
 	if !w.StaysOpen() {
 		return w.band.Close()
 	}
-	ctx, stop := context.WithCancelCause(w.ctx)
+	w.order.Idle()
+	paced, cancel := context.WithTimeoutCause(w.ctx, slackTime+time.Duration(w.order.ContentBytes/slowestBytesPerSecond)*time.Second, errTooSlow)
+	defer cancel()
+	ctx, stop := context.WithCancelCause(paced)
 	defer stop(nil)
 	panics.Go(func() { stop(w.awaitDeletion(ctx)) })
 	w.beat()

@@ -263,6 +263,13 @@ func Keep[N int | int64](ctx context.Context, bytes N) error {
 	return b.take(ctx, &b.kept, int64(bytes))
 }
 
+// Unkeep undoes every Keep, for a request that has done its work and must stay open.
+func Unkeep(ctx context.Context) {
+	if b := from(ctx); b != nil {
+		b.give(&b.kept, math.MaxInt64)
+	}
+}
+
 // Count is Keep for memory that has a bound of its own, such as a transfer's buffer. It needs no permit, only room on the node.
 func Count[N int | int64](ctx context.Context, bytes N) error {
 	b := from(ctx)
