@@ -60,7 +60,7 @@ func permissionFlags(cmd *cobra.Command) func() api.NewCredential {
 	}
 }
 
-// credentialGroup adds listing and revoking to the command that creates a kind of credential.
+// credentialGroup adds listing, sharing and revoking to the command that creates a kind of credential.
 func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra.Command {
 	path := "/" + string(kind) + "s"
 	list := &cobra.Command{Use: "list", Short: fmt.Sprintf("List %ss", kind), Args: cobra.NoArgs}
@@ -77,7 +77,12 @@ func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra
 	}, func(w io.Writer, c api.Credential) {
 		fmt.Fprintf(w, "Revoked %s (%s)\n", cmp.Or(c.Name, "a minted token"), c.ID)
 	})
-	return group(string(kind), short, create, list, revoke)
+	share := &cobra.Command{Use: "share ID|NAME", Short: fmt.Sprintf("Give a %s the effect of --shared", kind), Args: cobra.ExactArgs(1)}
+	off := share.Flags().Bool("off", false, "take that away instead, also for the user names that an upgrade has declared")
+	printing(share, func(args []string) (api.Credential, error) {
+		return call[api.Credential](share, http.MethodPatch, path+"/"+url.PathEscape(args[0]), api.Sharing{Shared: new(!*off)})
+	}, func(w io.Writer, c api.Credential) { printCredentials(w, api.Credentials{Credentials: []api.Credential{c}}) })
+	return group(string(kind), short, create, list, share, revoke)
 }
 
 func refPatterns(typed []string) (patterns []cluster.Pattern) {

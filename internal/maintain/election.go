@@ -160,6 +160,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		running.Go(func() { (&retirement{Worker: w}).run(ctx) })
 		running.Go(func() { w.repeat(ctx, "build_rows", w.buildRows) })
 		running.Go(func() { w.followMoves(ctx) })
+		running.Go(func() { w.repeat(ctx, "recount_fleets", w.recountFleets) })
 		running.Go(func() { w.keepRoom(ctx) })
 		running.Go(func() { w.repeat(ctx, "purge", w.purgeRepos) })
 		running.Go(func() { w.repeat(ctx, "bucket_marker", w.renewMarker) })

@@ -47,3 +47,10 @@ func (s *shardOwner) forgetNames(ctx context.Context) (time.Duration, error) {
 	s.namesDue = time.Now().Add(forgetNamesEvery)
 	return forgetNamesEvery, owners.Names{DB: s.ObjectDB.RefDB}.ForgetIdle(ctx, s.shard, clock.Earliest().Add(-idleNameAge))
 }
+
+func (w *Worker) recountFleets(ctx context.Context) (_ time.Duration, err error) {
+	if w.RecountFleets != nil {
+		err = w.RecountFleets(ctx)
+	}
+	return time.Minute, err
+}

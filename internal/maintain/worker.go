@@ -68,6 +68,8 @@ type Config struct {
 	MayHaveForked func(context.Context, cluster.ShardID, []cluster.NodeID) bool
 	// AnyMayHaveForked, if not nil, reports that of every shard and the catalog group.
 	AnyMayHaveForked func(context.Context) bool
+	// RecountFleets, if not nil, mends the credentials that an earlier release declared as fleets'.
+	RecountFleets func(context.Context) error
 	// Trouble, if not nil, says why this node is of no use just now, or nothing.
 	Trouble func() string
 	// ScratchDir is for files that have no name.

@@ -189,6 +189,9 @@ func (n *node) startWorker(context.Context) error {
 			}),
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo, Trouble: n.catalog.Trouble,
 			MayHaveForked: n.catalog.MayHaveForked, AnyMayHaveForked: n.catalog.AnyMayHaveForked,
+			RecountFleets: func(ctx context.Context) error {
+				return migrate.RecountFleets(ctx, migrate.Stores{Catalog: n.catalog.Catalog, Refs: n.refs})
+			},
 			Webhooks: &webhook.Service{
 				Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes, Calls: n.client, Self: n.self,
 			},

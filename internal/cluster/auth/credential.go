@@ -49,6 +49,8 @@ type Credential struct {
 	FillsRefs bool `json:"fills_refs,omitempty"`
 	// SharedUsers are hashes of the user names for which the credential counts as Shared. Only a migration declares those.
 	SharedUsers []string `json:"shared_users,omitempty"`
+	// SharedUsersCounted says that none of those is as release 0.5 declared it.
+	SharedUsersCounted bool `json:"shared_users_counted,omitempty"`
 	// Allowance is the one that a revocation counts against.
 	Allowance *Allowance `json:"allowance,omitempty"`
 }
@@ -99,7 +101,7 @@ func newCredential(kind Kind, presented, name string, grant Grant) Credential {
 // Their ID does not show that: a trust's leaves out its claims and keys.
 func (c *Credential) SameTerms(other *Credential) bool {
 	terms := func(c Credential) string {
-		c.Name, c.Repos, c.Created, c.Shared, c.SharedUsers = "", nil, time.Time{}, false, nil
+		c.Name, c.Repos, c.Created, c.Shared, c.SharedUsers, c.SharedUsersCounted = "", nil, time.Time{}, false, nil, false
 		return string(must(json.Marshal(c)))
 	}
 	return terms(*c) == terms(*other)

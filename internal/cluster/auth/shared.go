@@ -24,9 +24,20 @@ func (c Credential) WithSharedUsers(people []string) (_ Credential, changed bool
 	if c.Shared || len(hashes) == len(c.SharedUsers) {
 		return c, false
 	}
-	c.SharedUsers = hashes
+	c.SharedUsers, c.SharedUsersCounted = hashes, c.SharedUsersCounted || len(c.SharedUsers) == 0
 	if len(hashes) > maxSharedUsers {
 		c.Shared, c.SharedUsers = true, nil
 	}
 	return c, true
+}
+
+// WithOnlySharedUsers returns a record that no longer counts as Shared for any but some people.
+func (c Credential) WithOnlySharedUsers(people []string) Credential {
+	isKept := map[string]bool{}
+	for _, person := range people {
+		isKept[hashOfUser(person)] = true
+	}
+	c.SharedUsers = slices.DeleteFunc(slices.Clone(c.SharedUsers), func(hash string) bool { return !isKept[hash] })
+	c.SharedUsersCounted = len(c.SharedUsers) > 0
+	return c
 }

@@ -40,15 +40,16 @@ func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential)
 	}
 }
 
-// DeclareShared adds to the user names that each credential has declared as fleets'. It writes only those that gain one.
-func (c *Catalog) DeclareShared(ctx context.Context, people func(*auth.Credential) []string) error {
+// EditCredentials stores each credential that edit says it has changed. That must change no one's rights, since no shard is told.
+func (c *Catalog) EditCredentials(ctx context.Context, edit func(auth.Credential) (_ auth.Credential, changed bool)) error {
 	const rowsPerChange = 32
-	for some := range slices.Chunk(c.Credentials(), rowsPerChange) {
+	due := slices.DeleteFunc(c.Credentials(), func(listed *auth.Credential) bool { _, changed := edit(*listed); return !changed })
+	for some := range slices.Chunk(due, rowsPerChange) {
 		err := c.serially(ctx, func(*cluster.State) (rows []row, _ error) {
 			for _, listed := range some {
 				if stored := c.replica.Credential(listed.ID); stored != nil {
-					if declared, changed := stored.WithSharedUsers(people(stored)); changed {
-						rows = append(rows, credentialRow(declared))
+					if edited, changed := edit(*stored); changed {
+						rows = append(rows, credentialRow(edited))
 					}
 				}
 			}

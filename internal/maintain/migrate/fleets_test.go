@@ -39,7 +39,10 @@ func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *
 		"bot":    {"refs/heads/", fleetRefs, fleetTips - 1, false},
 		"tagger": {"refs/tags/", fleetRefs, 300, false},
 		"bulk":   {"refs/tags/", manyRefs, 1, true},
+		"mover":  {"refs/heads/listed/", manyRefs, fleetTips, false},
 	}
+	c.Repo.Listing.Unlist(cluster.Unlisted{Prefix: "refs/"})
+	c.Repo.Listing.ListAlways("refs/heads/listed/")
 	for name, user := range users {
 		for i := range user.refs {
 			r := *model
@@ -50,9 +53,13 @@ func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *
 			}
 		}
 	}
-	registry := catalog.NewMemory(cluster.State{
+	state := cluster.State{
 		Version: cluster.Version{Format: 4}, Repos: cluster.ReposOf(c.Repo), Shards: map[cluster.ShardID]cluster.Shard{1: {}, 2: {}},
-	})
+	}
+	for slot := range state.Owners {
+		state.Owners[slot] = cluster.ShardID(1 + slot%2)
+	}
+	registry := catalog.NewMemory(state)
 	repos := map[string]cluster.RepoID{"writer": c.Repo.ID, "reader": c.Repo.ID, "elsewhere": c.Repo.ID + 1}
 	for name, repo := range repos {
 		token := auth.NewToken(name, name, auth.Grant{Access: auth.Read, Repos: []cluster.RepoID{repo}})
@@ -60,19 +67,36 @@ func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *
 			t.Fatal(err)
 		}
 	}
-	for range 2 {
-		if err := declareFleets(t.Context(), Stores{Catalog: registry, Refs: firstShardOnly{c.Refs}, ObjectDB: c.Store}); err != nil {
-			t.Fatal(err)
+	stores := Stores{Catalog: registry, Refs: firstShardOnly{c.Refs}, ObjectDB: c.Store}
+	wantFleetsAfter := func(step func(context.Context, Stores) error) {
+		t.Helper()
+		for range 2 {
+			if err := step(t.Context(), stores); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	for token, repo := range repos {
-		for name, user := range users {
-			who, err := auth.NewChecker(registry).Check(t.Context(), name, token)
-			if want := user.isFleet && repo == c.Repo.ID; err != nil || who.IsShared() != want {
-				t.Errorf("%s with the token %s is shared: %v (%v)", name, token, who.IsShared(), err)
+		for token, repo := range repos {
+			for name, user := range users {
+				who, err := auth.NewChecker(registry).Check(t.Context(), name, token)
+				if want := user.isFleet && repo == c.Repo.ID; err != nil || who.IsShared() != want {
+					t.Errorf("%s with the token %s is shared: %v (%v)", name, token, who.IsShared(), err)
+				}
 			}
 		}
 	}
+	wantFleetsAfter(declareFleets)
+
+	err := registry.EditCredentials(t.Context(), func(c auth.Credential) (auth.Credential, bool) { // as release 0.5 left them
+		c, _ = c.WithSharedUsers([]string{"mover"})
+		c.SharedUsersCounted = false
+		return c, true
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantFleetsAfter(RecountFleets)
+	stores.Refs = nil // No ref is read again.
+	wantFleetsAfter(RecountFleets)
 
 	for name, isPast := range map[string]bool{"ann": false, "bot": true} { // as a restore does
 		err := DeclareIfPast(t.Context(), registry, c.Store.RefDB, c.Repo.ID, refdb.Owner{Credential: "writer", Person: name}, 300)

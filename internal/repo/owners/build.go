@@ -118,7 +118,7 @@ func scanOwners(ctx context.Context, db *refdb.DB, state *cluster.State, in func
 	for repo := range state.Repos.All() {
 		wanted[repo.ID] = in(repo.ID)
 	}
-	return all, scanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
+	return all, ScanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
 		return db.Store().ScanShard(ctx, shard, refstore.KindRef, func(e refstore.Entry) error {
 			r, err := refdb.Decode(e)
 			if err != nil || !wanted[e.Key.Repo] {
@@ -135,8 +135,8 @@ func scanOwners(ctx context.Context, db *refdb.DB, state *cluster.State, in func
 	})
 }
 
-// scanEveryShard fails unless the scans cover every slot.
-func scanEveryShard(state *cluster.State, scan func(cluster.ShardID) (map[cluster.Slot]refstore.Fence, error)) error {
+// ScanEveryShard fails unless the scans cover every slot.
+func ScanEveryShard(state *cluster.State, scan func(cluster.ShardID) (map[cluster.Slot]refstore.Fence, error)) error {
 	var mu sync.Mutex
 	var scans panics.Group
 	var covered cluster.SlotSet

@@ -96,7 +96,7 @@ func sendNamesHome(ctx context.Context, db *refdb.DB, shard cluster.ShardID, kin
 
 // spreadAllNames gives every home what any other has.
 func spreadAllNames(ctx context.Context, db *refdb.DB, state *cluster.State) error {
-	return scanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
+	return ScanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
 		return scanNames(ctx, db, shard, refstore.KindNames, func(some []storedNames) error { return spread(ctx, db, state, some) })
 	})
 }
@@ -130,7 +130,7 @@ func (n Names) ForgetIdle(ctx context.Context, shard cluster.ShardID, before tim
 func (n Names) scanCredentials(ctx context.Context, visit func([]storedNames) error) error {
 	state := n.DB.State()
 	for _, kind := range []refstore.Kind{refstore.KindSpareNames, refstore.KindNames} { // in the order in which names move
-		err := scanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
+		err := ScanEveryShard(state, func(shard cluster.ShardID) (map[cluster.Slot]refstore.Fence, error) {
 			return scanNames(ctx, n.DB, shard, kind, func(some []storedNames) error {
 				return visit(slices.DeleteFunc(some, func(s storedNames) bool { return s.Credential == "" }))
 			})

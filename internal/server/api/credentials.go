@@ -221,14 +221,7 @@ func checkName(name string) error {
 
 func (s *server) revokeCredential(kind auth.Kind) func(context.Context, request) (Credential, error) {
 	return func(ctx context.Context, r request) (Credential, error) {
-		id := auth.RecordID(s.Catalog, r.http.PathValue("id"))
-		var found []*auth.Credential
-		for _, c := range s.Catalog.Credentials() {
-			isNamed := auth.ShortID(c.ID) == id || c.Name == id
-			if c.Kind == kind && isNamed {
-				found = append(found, c)
-			}
-		}
+		found := s.credentialsNamed(kind, r)
 		switch {
 		case len(found) == 0:
 			// This may be a second try at a revocation that was saved and not enforced.
@@ -241,5 +234,43 @@ func (s *server) revokeCredential(kind auth.Kind) func(context.Context, request)
 			return Credential{}, refusalAsConflict(err)
 		}
 		return s.present(found[0]), s.enforce(ctx)
+	}
+}
+
+// credentialsNamed returns those of a kind whose id or name is in a request's path.
+func (s *server) credentialsNamed(kind auth.Kind, r request) []*auth.Credential {
+	id := auth.RecordID(s.Catalog, r.http.PathValue("id"))
+	return slices.DeleteFunc(s.Catalog.Credentials(), func(c *auth.Credential) bool {
+		return c.Kind != kind || auth.ShortID(c.ID) != id && c.Name != id
+	})
+}
+
+// Sharing says whether many clients use a credential under one user name.
+type Sharing struct {
+	Shared *bool `json:"shared"`
+}
+
+// shareCredential takes the place of whatever an upgrade has declared.
+func (s *server) shareCredential(kind auth.Kind) func(context.Context, request) (Credential, error) {
+	return func(ctx context.Context, r request) (Credential, error) {
+		var asked Sharing
+		if err := cmp.Or(r.decode(&asked), s.catchUp(ctx)); err != nil {
+			return Credential{}, err
+		}
+		found := s.credentialsNamed(kind, r)
+		switch {
+		case asked.Shared == nil:
+			return Credential{}, invalid("give shared, as true or false")
+		case len(found) == 0:
+			return Credential{}, notFound("no stored %s has that id or name; `coppice %[1]s list` shows them", kind)
+		case len(found) > 1:
+			return Credential{}, conflict("%d %ss have that name; give an id", len(found), kind)
+		}
+		edit := func(c auth.Credential) (auth.Credential, bool) {
+			c.Shared, c.SharedUsers, c.SharedUsersCounted = *asked.Shared, nil, false
+			return c, c.ID == found[0].ID
+		}
+		edited, _ := edit(*found[0])
+		return s.present(&edited), s.Catalog.EditCredentials(ctx, edit)
 	}
 }

@@ -140,3 +140,21 @@ func TestRandomRevocationsEndExactlyATokenAndItsHeirs(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdministratorSaysWhetherAFleetSharesAToken(t *testing.T) {
+	n := start(t, nil)
+	token := n.Token(auth.Write)
+	err := n.Catalog.EditCredentials(t.Context(), func(c auth.Credential) (auth.Credential, bool) { return c.WithSharedUsers([]string{"ann"}) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, shared := range []bool{false, true, false} {
+		n.want(200, n.admin, "PATCH", "/tokens/write", Sharing{&shared}, nil)
+		if who, err := auth.NewChecker(n.Catalog).Check(t.Context(), "ann", token); err != nil || who.IsShared() != shared {
+			t.Errorf("it should be shared: %v (%v)", shared, err)
+		}
+	}
+	n.want(403, token, "PATCH", "/tokens/write", Sharing{new(true)}, nil)
+	n.want(400, n.admin, "PATCH", "/tokens/write", struct{}{}, nil)
+	n.want(404, n.admin, "PATCH", "/keys/write", Sharing{new(true)}, nil)
+}

@@ -638,6 +638,14 @@ paths:
         "200": { $ref: "#/components/responses/Credential" }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/tokens/{id}:
+    patch:
+      operationId: shareToken
+      summary: Say whether a fleet shares a token (admin)
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      requestBody: { $ref: "#/components/requestBodies/Sharing" }
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: revokeToken
       summary: Revoke a token, and all that it minted (admin; or for a minted token, itself or an ancestor)
@@ -661,6 +669,14 @@ paths:
         "200": { $ref: "#/components/responses/Credential" }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/keys/{id}:
+    patch:
+      operationId: shareKey
+      summary: Say whether a fleet shares a key (admin)
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      requestBody: { $ref: "#/components/requestBodies/Sharing" }
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: revokeKey
       summary: Revoke a key (admin)
@@ -684,6 +700,14 @@ paths:
         "200": { $ref: "#/components/responses/Credential" }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/trusts/{id}:
+    patch:
+      operationId: shareTrust
+      summary: Say whether a fleet shares a trust (admin)
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      requestBody: { $ref: "#/components/requestBodies/Sharing" }
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: revokeTrust
       summary: Revoke a trust (admin)
@@ -917,6 +941,9 @@ components:
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
 
   requestBodies:
+    Sharing:
+      required: true
+      content: { application/json: { schema: { $ref: "#/components/schemas/Sharing" } } }
     NewCredential:
       required: true
       content: { application/json: { schema: { $ref: "#/components/schemas/NewCredential" } } }
@@ -988,6 +1015,11 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Update" } } }
 
   schemas:
+    Sharing:
+      type: object
+      required: [shared]
+      properties:
+        shared: { type: boolean, description: It takes the place of any user names that an upgrade has declared. }
     Line:
       type: object
       properties:

@@ -93,12 +93,15 @@ func (s *server) routes() []route {
 
 		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},
 		{"POST /api/v1/tokens", auth.Read, document(s.createToken)},
+		{"PATCH /api/v1/tokens/{id}", auth.Admin, s.onPremise(document(s.shareCredential(auth.KindToken)))},
 		{"DELETE /api/v1/tokens/{id}", auth.Read, document(s.revokeToken)},
 		{"GET /api/v1/keys", auth.Admin, s.listCredentials(auth.KindKey)},
 		{"POST /api/v1/keys", auth.Admin, s.onPremise(document(s.createCredential(auth.KindKey)))},
+		{"PATCH /api/v1/keys/{id}", auth.Admin, s.onPremise(document(s.shareCredential(auth.KindKey)))},
 		{"DELETE /api/v1/keys/{id}", auth.Admin, s.onPremise(document(s.revokeCredential(auth.KindKey)))},
 		{"GET /api/v1/trusts", auth.Admin, s.listCredentials(auth.KindTrust)},
 		{"POST /api/v1/trusts", auth.Admin, s.onPremise(document(s.createCredential(auth.KindTrust)))},
+		{"PATCH /api/v1/trusts/{id}", auth.Admin, s.onPremise(document(s.shareCredential(auth.KindTrust)))},
 		{"DELETE /api/v1/trusts/{id}", auth.Admin, s.onPremise(document(s.revokeCredential(auth.KindTrust)))},
 
 		{"GET /api/v1/quotas", auth.Admin, document(s.listQuotas)},

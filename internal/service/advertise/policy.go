@@ -57,6 +57,9 @@ func policyOf(repo *cluster.Repo) *policy {
 	return c
 }
 
+// Unlisted returns the names that a repository's policy leaves out of listings.
+func Unlisted(repo *cluster.Repo) refstore.Intervals { return policyOf(repo).unlisted }
+
 // ruling returns what the policy says of a name, and whether it says anything.
 func (c *policy) ruling(name string) (listed, ruled bool) {
 	if c.exempt[name] {
