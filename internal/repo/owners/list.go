@@ -21,7 +21,7 @@ func (req Request) askTables(ctx context.Context, db *refdb.DB, partial bool) (k
 	q := queryFor(req.Repo, labelOf(req.Caller), req.Within)
 	q.Partial, q.Deepest = partial, MaxOwn
 	if req.Shared { // To filter first would be to pass over all of a fleet's refs, if few of them count.
-		q.Within, q.Limit, q.Reserved = &allNames, sharedRefs, sharedRefs
+		q.Within, q.Limit, q.Reserved, q.ByAge = &allNames, sharedRefs, sharedRefs, true
 		found, err := db.Labelled(ctx, q)
 		return req.sortOut(slices.DeleteFunc(slices.Clone(found), func(ref refstore.Labelled) bool { return !req.Within.Contains(ref.Key.Name) }), err)
 	}

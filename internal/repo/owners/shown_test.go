@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -218,4 +220,20 @@ func TestNamesThatCannotAllBeReadFailTheirReader(t *testing.T) {
 	if found, err := (Names{w.db}).Recall(t.Context(), NameQuery{Namer: annsLaptop, Others: 99}); !errors.Is(err, ErrTooManyNamers) {
 		t.Errorf("it finds %q, %v", refsIn(found), err)
 	}
+}
+
+func TestAFleetIsShownTheLatestRefsOfItsOtherCredentials(t *testing.T) {
+	withTinyLimits(t)
+	synctest.Test(t, func(t *testing.T) {
+		for _, shards := range []int{1, 3} {
+			w, fleet, latest := newWorld(t, shards), request(ann), numbered("new", sharedRefs)
+			fleet.Shared = true
+			for _, token := range numbered("old", 2*sharedRefs) {
+				w.push(refdb.Owner{Credential: token, Person: "ann"}, token)
+			}
+			time.Sleep(time.Second)
+			w.push(refdb.Owner{Credential: "new", Person: "ann"}, latest...)
+			w.wantShown(w.db, fleet, latest...)
+		}
+	})
 }

@@ -36,6 +36,8 @@ type LabelQuery struct {
 	// Limit is the most refs to return. The latest Reserved of one Group are sure of a place.
 	Limit, Reserved int
 	Group           uint32
+	// ByAge gives the other places to the latest refs, and not to the groups in equal shares.
+	ByAge bool
 	// Most, if set, leaves out any other group that has more refs of the name than that in one shard.
 	Most int
 	// Deepest, if set, is how many of any other group's latest refs a shard looks at, whether or not they count.
@@ -76,7 +78,11 @@ func (q LabelQuery) Tally(found []Labelled) (own, all int, isCut bool) {
 
 // Choose keeps, in place, the refs that answer the query. A ref that is in several groups takes one place.
 func (q LabelQuery) Choose(found []Labelled) []Labelled {
-	q.sortFairly(found)
+	if q.ByAge {
+		q.sortByAge(found)
+	} else {
+		q.sortFairly(found)
+	}
 	chosen, placed := found[:0], map[string]bool{}
 	for _, ref := range found {
 		if len(placed) < q.Limit || placed[ref.Key.Name] {
@@ -84,6 +90,20 @@ func (q LabelQuery) Choose(found []Labelled) []Labelled {
 		}
 	}
 	return chosen
+}
+
+// sortByAge puts the reserved refs first, and then the latest.
+func (q LabelQuery) sortByAge(found []Labelled) {
+	slices.SortFunc(found, LatestFirst)
+	var reserved, rest []Labelled
+	for _, ref := range found {
+		if ref.Label.Group == q.Group && len(reserved) < q.Reserved {
+			reserved = append(reserved, ref)
+		} else {
+			rest = append(rest, ref)
+		}
+	}
+	copy(found, append(reserved, rest...))
 }
 
 // sortFairly puts last the oldest of the group that has the most, so that no group can push out a smaller one. Of equal groups

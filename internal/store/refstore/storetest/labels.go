@@ -77,6 +77,7 @@ func groupsShare(f Fixture) {
 	f.wantChosen(refstore.LabelQuery{Limit: 10}, few, some[6:], many[36:])
 	f.wantChosen(refstore.LabelQuery{Limit: 10, Group: 'b', Reserved: 7}, few[1:], some[2:], many[39:])
 	f.wantChosen(refstore.LabelQuery{Limit: 30, Matching: []cluster.Pattern{"*a00*", "*b*9"}}, few, some[9:])
+	f.wantChosen(refstore.LabelQuery{Limit: 30, Group: 'a', Reserved: 1, ByAge: true}, few[1:], many[11:])
 	most := group('d', 200) // Each of three shards has over 40.
 	f.wantChosen(refstore.LabelQuery{Limit: 299, Most: 40}, few, some, many)
 	f.wantChosen(refstore.LabelQuery{Limit: 299, Most: 40, Group: 'd', Reserved: 299}, few, some, many, most)

@@ -38,6 +38,7 @@ func (q *LabelQuery) Fields(c *message.Codec) {
 	message.Int(c, 9, &q.Most)
 	message.Int(c, 10, &q.Deepest)
 	message.List(c, 11, &q.Matching, func(p *cluster.Pattern, c *message.Codec) { message.Text(c, 1, p) })
+	message.Bool(c, 12, &q.ByAge)
 }
 
 func labelledFields(refs *[]refstore.Labelled, c *message.Codec) {

@@ -29,6 +29,9 @@ func findLabelled(rows tables.Rows, q proto.LabelQuery, owned *cluster.SlotSet) 
 		}
 		return !tooLarge[string(group)]
 	}
+	if q.ByAge {
+		return latestOfAll(rows, q, own, isOther, counts)
+	}
 	for depth := 1; ; depth = min(4*depth, q.Depth) {
 		found, more := latestOfEachGroup(rows, q, depth, own, isOther, counts)
 		distinct := make(map[string]bool, len(found))
@@ -49,6 +52,43 @@ func exceeds(rows iter.Seq[[]byte], most int) bool {
 		}
 	}
 	return false
+}
+
+// latestOfAll merges the groups by age. It leaves each at the first ref that is too old for a place.
+func latestOfAll(rows tables.Rows, q proto.LabelQuery, own []byte, isOther func(group []byte) bool, counts func(refstore.Key) bool) (found []refstore.Labelled) {
+	var oldest uint64
+	take := func(group []byte, deepest int) {
+		left := q.Depth
+		for row := range rows(group, group) {
+			ref := proto.DecodeRow(row)
+			if ref.Label.Time < oldest {
+				break
+			} else if counts(ref.Key) {
+				found, left = append(found, ref), left-1
+			}
+			if deepest--; left == 0 || deepest == 0 {
+				break
+			}
+		}
+	}
+	take(own, 0)
+	if len(found) == q.Limit && q.Reserved >= q.Limit {
+		return found
+	}
+	chosen := 0
+	for group := range distinct(rows, own[:proto.RowNameEnd], proto.RowGroupEnd) {
+		if isOther(group) {
+			take(group, q.Deepest)
+		}
+		if len(found) > chosen+q.Limit {
+			found = q.Choose(found)
+			chosen = len(found)
+			if _, all, _ := q.Tally(found); all == q.Limit {
+				oldest = found[chosen-1].Label.Time
+			}
+		}
+	}
+	return q.Choose(found)
 }
 
 // latestOfEachGroup returns so many refs of each group that could have a place, beside the reserved ones. It reports whether

@@ -3,7 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -133,5 +135,39 @@ func TestAQueryLooksOnlySoDeepIntoAnotherGroupForRefsThatCount(t *testing.T) {
 	}
 	if q.Group = 2; len(findLabelled(rows.From, q, &all)) != 2 {
 		t.Error("the query's own group is not read to its end")
+	}
+}
+
+func TestAQueryByAgeChoosesAsAScanWouldAndCostsNoMoreWithMoreRefs(t *testing.T) {
+	var all cluster.SlotSet
+	for slot := range cluster.Slot(cluster.Slots) {
+		all.Add(slot)
+	}
+	for _, groups := range []uint32{1, 3, 30, 100} {
+		var rows rowset.Set
+		var refs []refstore.Labelled
+		random := rand.New(rand.NewPCG(1, uint64(groups)))
+		for i := range 10_000 {
+			key, label := refstore.Key{Repo: 1, Name: fmt.Sprint("refs/", i)}, refstore.Label{Name: 1, Group: random.Uint32N(groups), Time: random.Uint64N(2000)}
+			for range 1 + random.IntN(2) {
+				label.Group++
+				rows.Add(proto.EncodeRow(key, label))
+				refs = append(refs, proto.DecodeRow(proto.EncodeRow(key, label)))
+			}
+		}
+		q := proto.LabelQuery{Depth: 32, LabelQuery: refstore.LabelQuery{
+			Repo: 1, Name: 1, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: 32, Group: 1, Reserved: 8, ByAge: true,
+		}}
+		names := func(refs []refstore.Labelled) (names []string) {
+			for _, ref := range refs {
+				names = append(names, ref.Key.Name)
+			}
+			return slices.Compact(slices.Sorted(slices.Values(names)))
+		}
+		var got []refstore.Labelled
+		allocations := testing.AllocsPerRun(1, func() { got = findLabelled(rows.From, q, &all) })
+		if !slices.Equal(names(got), names(q.Choose(refs))) || allocations > 3000 {
+			t.Errorf("among %d groups it made %v allocations, and chose %v", groups, allocations, names(got))
+		}
 	}
 }
