@@ -27,11 +27,11 @@ Two gaps stay, and both are stated. Other tokens' refs stop at 10,000, or a stra
 
 - **That notes of clones could go by age too.** A stranger's then pushed out an earlier token's, and an old test said so.
 - **That to look at only 50,000 of another token's refs needed no mention.** The model found the gap in its first seed. It is now one of the stated counts.
+- **That a fleet's tokens could share its 256 places fairly.** With many tokens, that left out the latest refs, which are what is promised. The model counted a fleet's refs, and so missed it. They now go by age, after the caller's own.
 - **That any old note shows that a caller was there before a recovery.** The mark of an earlier recovery is one too.
 
 ## What is left
 
 - [One spare](bugs/push-across-a-cut-still-misses-its-branch.md) costs availability on six to eight nodes.
-- Several tokens of one fleet share its 256 places fairly, and not by age.
 - Past 16,000 inherited names, only a fetch that is sent a pack says that some beyond the latest 1,000 are left out.
 - A reader can still fill half of a shard with names, only more slowly.
