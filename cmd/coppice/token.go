@@ -81,7 +81,9 @@ func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra
 	off := share.Flags().Bool("off", false, "take that away instead, also for the user names that an upgrade has declared")
 	printing(share, func(args []string) (api.Credential, error) {
 		return call[api.Credential](share, http.MethodPatch, path+"/"+url.PathEscape(args[0]), api.Sharing{Shared: new(!*off)})
-	}, func(w io.Writer, c api.Credential) { printCredentials(w, api.Credentials{Credentials: []api.Credential{c}}) })
+	}, func(w io.Writer, c api.Credential) {
+		printCredentials(w, api.Credentials{Credentials: []api.Credential{c}})
+	})
 	return group(string(kind), short, create, list, share, revoke)
 }
 
