@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 var keepsB = files{"a": "a", "b": "b", "c": "c"}
@@ -172,5 +173,21 @@ func TestAChangeThatLandedBeneathAnOldSquashDoesNotLandAgainAfterAWeek(t *testin
 		if again := s.offer(s.lander, lower, Rebase); again.Err != nil || again.Queued != "" || again.New != squash {
 			t.Errorf("the repeat ended in %+v; trunk is at %s", again, s.Record(pushtest.Trunk).Tip)
 		}
+	}
+}
+
+func TestAChangeBeneathAnOldSquashDoesNotLandAgainThoughItsOutcomeExpiredBeforeTheUpgrade(t *testing.T) {
+	knownbug.Expect(t, "part-of-an-old-squash-lands-again", "it is queued again")
+	s := newCheckedSite(t)
+	lower := s.enqueue(s.saying("lower", files{"a": "a", "b": "b"}, s.first), Rebase)
+	squash := s.squashAsRelease3(keepsB, lower)
+	s.withdraw(lower)
+	made := s.log()[0]
+	s.git.Add(object.TypeCommit, []byte(made.headers+"\n\n"+made.message), s.git.Tree(keepsB), s.first)
+	s.pass(s.enqueue(s.git.CommitTree(s.git.Tree(files{"a": "a", "c": "c"}), squash), Rebase))
+	s.expireOutcomes()
+	s.findOverlooked()
+	if again := s.offer(s.lander, lower, Rebase); again.Queued != "" {
+		t.Error("it is queued again, after it was reverted")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // signAsRelease3 returns a commit on the first that stands for a change, signed with nothing but what the catalog holds.
@@ -107,5 +108,21 @@ func TestAStoredForgeryDoesNotHaveAChangePassForLanded(t *testing.T) {
 			s.wantEnd(victim, checks.Dropped, checks.Conflict)
 			wantRefusal(t, s.offer(s.lander, s.git.Commit(files{"c": "1"}, victim), Rebase), "can no longer be proved")
 		}
+	}
+}
+
+func TestTheQueuesCopyOfAStoredForgeryDoesNotHaveAChangePassForLanded(t *testing.T) {
+	knownbug.Expect(t, "queue-copies-a-forged-landing", "it passes for landed")
+	s := newSite(t, files{"a": "0"})
+	victim := s.git.Commit(files{"b": "1"}, s.first)
+	forged := s.signAsRelease3(victim)
+	req := s.Request("refs/heads/elsewhere", object.ID{}, forged, s.git.Pack(forged, s.first))
+	req.Admin = true
+	if err := s.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	_ = waysToTrunk["rebased"](s, forged) // To refuse it would do as well.
+	if got := s.try(victim, Rebase); got.Err == nil && got.Old == got.New {
+		t.Error("it passes for landed")
 	}
 }
