@@ -6,6 +6,8 @@
 
 **Cause.** A link carries only a page's number. `/tags` and `/git/matching-refs` share that code.
 
-**Still open.** No fix has been tried. Put the last name in the link to the next page.
+**Fix.** The link to the next page has the last name, and that page begins after it.
 
-**Test.** [The script](../../test/bugs/pages-of-branches-skip-one.sh).
+**Cost.** A client that counts pages itself, as go-github does, can still skip a ref. Its request says nothing of what it has seen.
+
+**Test.** `TestTheLinkToTheNextPageSkipsNoRefAfterADeletion`.

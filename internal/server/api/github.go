@@ -110,7 +110,13 @@ type page struct {
 	// A handler sets more if a page follows, and last if it knows the number of the last.
 	more bool
 	last int
+	// after is the name that ended the page before, if the link to this one gave it. A handler may set end for the next.
+	// Unlike a count, that skips nothing when earlier items are deleted.
+	after, end string
 }
+
+// resumeParameter has a page's number, a colon, and its after. It does not count for a client that puts another number in the link.
+const resumeParameter = "resume"
 
 // start is how many items come before the page.
 func (p *page) start() int { return (p.number - 1) * p.size }
@@ -137,7 +143,11 @@ func paged[T any](answer func(context.Context, request, *page) (T, error)) handl
 }
 
 func (r request) page(usualItems, mostItems int) *page {
-	return &page{number: r.count("page", 1, math.MaxInt32), size: r.count("per_page", usualItems, mostItems)}
+	p := &page{number: r.count("page", 1, math.MaxInt32), size: r.count("per_page", usualItems, mostItems)}
+	if after, isForIt := strings.CutPrefix(r.query(resumeParameter), strconv.Itoa(p.number)+":"); isForIt {
+		p.after = after
+	}
+	return p
 }
 
 func (p *page) link(w http.ResponseWriter, r request) {
@@ -146,6 +156,10 @@ func (p *page) link(w http.ResponseWriter, r request) {
 		if applies {
 			query := r.http.URL.Query()
 			query.Set("page", strconv.Itoa(number))
+			query.Del(resumeParameter)
+			if relation == "next" && p.end != "" {
+				query.Set(resumeParameter, fmt.Sprint(number, ":", p.end))
+			}
 			links = append(links, fmt.Sprintf("<%s%s?%s>; rel=%q", gateway.Origin(r.http), r.http.URL.EscapedPath(), query.Encode(), relation))
 		}
 	}
@@ -165,9 +179,9 @@ func pageOf[T any](p *page, all []T) []T {
 	return append([]T{}, all[min(p.start(), len(all)):min(p.start()+p.size, len(all))]...)
 }
 
-// takePage reads a list no further than it must, to return a page of it. That is never nil.
-func takePage[T any](p *page, all iter.Seq2[T, error]) ([]T, error) {
-	items, skip := []T{}, p.start()
+// takePage reads a list no further than it must, to return a page of it that skips some items. That is never nil.
+func takePage[T any](p *page, skip int, all iter.Seq2[T, error]) ([]T, error) {
+	items := []T{}
 	for item, err := range all {
 		switch {
 		case err != nil:

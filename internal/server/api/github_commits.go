@@ -109,7 +109,8 @@ func (r *reading) log(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	filter := logFilter{until, r.query("author"), r.query("committer")}
-	commits, err := takePage(r.paged(defaultGitHubPageItems, maxGitHubPageItems), func(yield func(objectdb.Root, error) bool) {
+	p := r.paged(defaultGitHubPageItems, maxGitHubPageItems)
+	commits, err := takePage(p, p.start(), func(yield func(objectdb.Root, error) bool) {
 		for commit, err := range browse.Log(ctx, tip, r.query("path"), since.Unix()) {
 			passes := false
 			if err == nil {

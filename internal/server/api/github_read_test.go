@@ -111,3 +111,18 @@ func TestASignedURLExpiresWithItsToken(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLinkToTheNextPageSkipsNoRefAfterADeletion(t *testing.T) {
+	n := start(t, nil)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		n.Cluster.Push("refs/heads/"+name, n.First, nil)
+	}
+	link, _, _ := strings.Cut(n.get(n.admin, demoAtGitHub+"/branches?per_page=2", "").Header().Get("Link"), `>; rel="next"`)
+	next := strings.TrimPrefix(link, "<")
+	n.want(200, n.admin, "DELETE", "/repos/demo/refs/heads/a?old="+n.First.String(), nil, nil)
+	for path, want := range map[string]string{next: "c", strings.Replace(next, "?page=2", "?page=1", 1): "b"} {
+		if page := n.get(n.admin, path, "").Body.String(); !strings.HasPrefix(page, `[{"name":"`+want+`"`) {
+			t.Errorf("%s should begin with %s, and gave %s", path, want, page)
+		}
+	}
+}
