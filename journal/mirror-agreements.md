@@ -38,3 +38,21 @@ We long listed a loss here: that with no ref log, a crash just after an inward u
 at one more write for each ref. The test for it, `TestAStaleAgreementForcesNothingWhereThereIsNoLog`, passed without that. A record no longer stands in for an entry, so with no log nothing is forced.
 
 **Costs,** by count. Each round reads one page for each 1,000 mirrored refs. It makes one more write for each ref that comes in, two for each that goes out, and a dry run of each push out.
+
+## A fast-forward may undo a rewind
+
+**The problem.** Four bugs each put back a commit that had been forced off. The import looked for the very tip that was dropped, and the mirror only at the agreed tip.
+Both took a silent log for a clean one.
+
+**The rule,** in `importer/trail.go`: a branch is wound forward only if it gets no commit that a person has dropped from it, since it last had the other side's tip.
+Its record shows that if an import or a mirror moved it last. Otherwise the log must reach back to such a move, to the branch's creation, or, for a mirror, there must be an agreement.
+One `git merge-base` compares the new tip with every dropped one. A mirror lets a merge of the two sides pass, since that is how people release a ref.
+
+| Option | Why, or why not (all reasoned) |
+|---|---|
+| Compare only the tips in the log | One push can bring two commits, and the source have just the first. |
+| Hold after any force-push | Every amended branch would be held. |
+| Use the agreement's time to place it in the log | A push can come between a listing and that write. So the first time that the branch had the agreed tip counts. |
+| **Fetch the dropped tips, and compare histories** | Chosen. |
+
+**The price.** The log lasts for days, and dropped commits for hours. Once they are gone from both the cluster and this machine, an amendment looks like a rewind, and the branch is held.

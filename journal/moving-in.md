@@ -60,7 +60,7 @@ Rules bind the mirror too, except that with an administrator's token it follows 
 If the old server lists no branch at all, nothing is deleted.
 
 The mirror knows its refs by a user name that it makes from the URL, and which `coppice ref log` shows. If the old server's address changes, give that name as `--as NAME`.
-It also follows what was imported from that URL's folder, or from a `git clone --mirror` of it. `--as import` takes over the refs of any other import.
+It also follows what was imported from that URL's folder, or from a `git clone --mirror` of it, once it has seen those tips there. `--as import` takes over the refs of any other import.
 
 A token that is limited to some refs cannot choose trunk.
 An import that changes trunk adds the old trunk's restrictions to the new one's rule.

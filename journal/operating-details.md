@@ -119,6 +119,7 @@ A `round-trip` below the default changes nothing.
 
 A mirror goes by the last tip that it saw on both sides. It cannot show that a ref was forced or deleted here after a recovery or a restore, with another URL, after a push whose outcome it never
 learnt, after a round under another writer's token, for a ref that it never saw on both sides, or for a change that the ref log does not have.
+With no log, it cannot see that a ref left that tip and came back between two rounds.
 A server that speaks only Git's protocol version 0 does not name its symbolic refs. There the mirror forces or deletes no ref that has another ref's tip.
 
 A restore drops a change whose credential this cluster has revoked. Once the original repository is purged, or is seen to have been put back to before the backup, that goes by the last 10,000 revocations.

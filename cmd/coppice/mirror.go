@@ -112,7 +112,7 @@ func (m *mirroring) run() (err error) {
 	}
 	report := m.round(opened, time.Time{})
 	hasNews := len(report.In)+len(report.Out)+len(report.Held)+len(report.MissingLFS)+len(report.UndecidedLFS) > 0
-	if hasNews || report.Error == "" { // No later round names a missing file again.
+	if hasNews || report.Error == "" {
 		m.show(opened, report)
 	}
 	switch {

@@ -6,6 +6,8 @@
 
 **Cause.** [The earlier fix](import-winds-a-branch-forward.md) asks only whether the source has the very tip that was dropped.
 
-**Still open.** No fix has been tried. Hold the branch if the update brings any commit that was dropped.
+**Fix.** [One rule](../mirror-agreements.md#a-fast-forward-may-undo-a-rewind) holds a branch if it would get any commit that was dropped. The import fetches the dropped tips into a temporary folder.
 
-**Test.** [The script](../../test/bugs/import-brings-back-part-of-a-rewind.sh).
+**Cost.** If the source lacks such a tip, and the grace period has ended, the branch is held.
+
+**Test.** `import-spares-a-rewind.txtar`.

@@ -4,8 +4,8 @@
 
 **Cause.** Any fast-forward was taken for new work.
 
-**Fix.** An import names and leaves a branch if the ref log shows that a person forced off a tip which it would bring back. With no such entry, as when the log is off or has expired, it still cannot tell.
+**Fix.** An import names and leaves a branch if the ref log shows that a person forced off a tip which it would bring back. It also leaves one that a person moved last, if the log is off or has expired, by [the same rule as a mirror](../mirror-agreements.md#a-fast-forward-may-undo-a-rewind).
 
-**Cost.** One read of the log for each branch that it moves.
+**Cost.** One read for each branch that it moves, and its log if a person moved it last.
 
 **Test.** `import-spares-a-rewind.txtar`.

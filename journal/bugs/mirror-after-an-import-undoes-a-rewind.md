@@ -6,6 +6,8 @@
 
 **Cause.** An import makes no agreement, and without one `wentBack` sees no rewind. A restore and a new address also leave none, which was not tried.
 
-**Still open.** No fix has been tried. With no agreement, take the import's entry in the ref log for the agreed tip.
+**Fix.** [One rule](../mirror-agreements.md#a-fast-forward-may-undo-a-rewind) holds a branch that would get a commit which was dropped here. Outward, the import's tip stands for the agreed one.
 
-**Test.** [The script](../../test/bugs/mirror-after-an-import-undoes-a-rewind.sh).
+**Cost.** A branch with no agreement, to which a person has pushed, is held once its log has a gap.
+
+**Test.** `mirror-spares-a-rewind.txtar`.

@@ -6,6 +6,10 @@
 
 **Cause.** The notes of skipped files go by the URL, and the mirror's own pushes by its user name. With their notes out of sight, those pass for settled.
 
-**Still open.** No fix has been tried. Key the notes and the agreements by the user name.
+**Fix.** A mirror's own push no longer shows that its files came. Agreements do, and they go by the URL, as the notes do. A chosen ref with no agreement has its files checked on both sides.
 
-**Test.** [The script](../../test/bugs/mirror-at-a-new-address-forgets-skipped-files.sh).
+To key the notes by name would have lost those of 0.5, and carried agreements to what may be another server.
+
+**Cost.** After a change of address or a restore, one round walks all history.
+
+**Test.** `mirror-brings-late-files.txtar`.

@@ -6,6 +6,8 @@
 
 **Cause.** An import and a mirror mark their refs with a hash of their source, which drops a final `.git`. So `app/.git` and `app.git` are one place. An SSH user is dropped too, which was not tried.
 
-**Still open.** No fix has been tried. Go by the Git directory that a folder resolves to.
+**Fix.** An import's ref [needs an agreement](mirror-of-upstream-deletes-a-forks-branches.md). Two mirrors clashed likewise, so a place now tells `app` from an `app.git` that exists beside it, and one SSH user's home from another's.
 
-**Test.** [The script](../../test/bugs/mirror-deletes-the-branches-of-a-clone-beside-it.sh).
+**Cost.** The default name of such a mirror changes. It takes over the refs of its former name as it does an import's, and walks their history once.
+
+**Test.** `mirror-takes-over-from-an-import.txtar`, `TestRepositoriesWithLikeNamesAreTwoPlaces`.

@@ -6,6 +6,8 @@
 
 **Cause.** A tip is settled once its files were copied or named, and nothing keeps what was missing.
 
-**Still open.** No fix has been tried. Keep a note of each missing file, and ask again at each start.
+**Fix.** Each missing file gets a note among the agreements, before its ref moves. A mirror asks for those at its start and then once a minute, in both directions, and names those that are still missing. A note on the ref would have had each run walk all its history.
 
-**Test.** [The script](../../test/bugs/mirror-never-brings-a-file-that-came-late.sh).
+**Cost.** A file that never comes is named for good. One that 0.5 named has no note, nor has one of a mirror whose token is only for some refs: the guide's last import names those.
+
+**Test.** `mirror-brings-late-files.txtar`.

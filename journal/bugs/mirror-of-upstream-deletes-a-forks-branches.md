@@ -6,6 +6,10 @@
 
 **Cause.** `ImportUser` takes any folder with `remote.origin.mirror` for its origin, whatever has been pushed to it since.
 
-**Still open.** No fix has been tried. Force or delete an import's ref only once the mirror has seen that tip on its own server.
+**Fix.** An import's name is only a guess. The mirror forces or deletes its ref only once an agreement shows that tip on the other server. Until then it takes fast-forwards, and sends nothing.
 
-**Test.** [The script](../../test/bugs/mirror-of-upstream-deletes-a-forks-branches.sh).
+Nothing in the folder tells a fork from a copy. To ask its origin would need that server at the import. That the server still has the commit shows nothing, since a proposed change leaves it there.
+
+**Cost.** What the old server forces or deletes between an import and the first round is held and named. `--as import` takes it over.
+
+**Test.** `mirror-takes-over-from-an-import.txtar`.

@@ -6,6 +6,8 @@
 
 **Cause.** git-lfs takes 422 for advice about content types, and exits 0.
 
-**Still open.** No fix has been tried. After a push, ask whether the server still wants any file.
+**Fix.** After an upload, the mirror asks whether the server still wants any of the files. If so, it downloads them, since a folder and some servers want whatever they are offered. A file that does not come back holds its refs.
 
-**Test.** [The script](../../test/bugs/mirror-takes-a-refused-upload-for-sent.sh).
+**Cost.** One more request for each 500 files, and from such a server a download of each.
+
+**Test.** `TestAnUploadCountsOnlyIfTheOtherServerThenHasTheFile`.

@@ -6,6 +6,8 @@
 
 **Cause.** `readRecords` takes a ref that is at the agreed tip for unmoved, and skips its log.
 
-**Still open.** No fix has been tried. Read the log whenever the last pusher is not the mirror.
+**Fix.** It reads the log whenever a person moved the ref last, and goes by [one rule](../mirror-agreements.md#a-fast-forward-may-undo-a-rewind).
 
-**Test.** [The script](../../test/bugs/mirror-undoes-a-rewind-to-the-agreed-tip.sh).
+**Cost.** The branch is held, and not forced out. With no log, nothing shows that it ever left the agreed tip.
+
+**Test.** `mirror-spares-a-rewind.txtar`.

@@ -1,71 +1,69 @@
 package importer
 
 import (
+	"cmp"
 	"context"
-	"net/http"
-	"regexp"
-	"slices"
+	"errors"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/server/api"
 )
 
-// byAMove matches the pusher of an import or a mirror.
-var byAMove = regexp.MustCompile(`:(import|mirror)(-[0-9a-f]{8})?$`)
-
-// undoing returns the fast-forwards, among some updates, that would bring back a tip which the ref log shows was forced off its branch.
+// undoing returns the fast-forwards, among some updates, that may bring back a commit which was forced off its branch (trail.go).
 func undoing(ctx context.Context, source *Source, target Target, due []protocol.Update) (Rejections, error) {
 	history, err := OpenHistory(ctx, source)
 	if err != nil {
 		return nil, err
 	}
 	defer history.Close()
-	has := func(tip, commit object.ID) bool { return tip == commit || history.Reaches(ctx, tip, commit) }
-	rejected := Rejections{}
+	rejected, movers := Rejections{}, &movers{target: target, known: map[string]bool{}}
 	for _, u := range due {
 		movesABranch := !u.Old.IsZero() && strings.HasPrefix(u.Ref, headsPrefix)
-		if !movesABranch || !has(u.New, u.Old) {
+		if !movesABranch || !history.Reaches(ctx, u.New, u.Old) {
 			continue
 		}
-		log, err := target.Log(ctx, u.Ref)
+		trail, err := movers.trail(ctx, u.Ref)
 		if err != nil {
 			return nil, err
 		}
-		if mayLackAnUnsettledUpdate(log, u.Old) {
-			rejected[u.Ref] = "a part of its log is lost, so its new commits may have been forced off here; if you want them, push it with Git"
-		}
-		for _, e := range log.Entries {
-			if byAMove.MatchString(e.Pusher) {
-				break // That settled all that is older.
-			}
-			dropsATip := e.Forced || e.New.IsZero()
-			if dropsATip && has(u.New, e.Old) && !has(u.Old, e.Old) {
-				byAMirror, err := target.isNamedMirror(ctx, e.Pusher)
-				if err != nil {
-					return nil, err
-				}
-				if !byAMirror {
-					rejected[u.Ref] = "its commit " + e.Old.String() + " was forced off here; if you want that back, push it with Git"
-				}
-				break
-			}
+		const inDoubt = ", so its new commits may have been forced off here; if you want them, push it with Git"
+		switch revival, err := target.Revival(ctx, source, u, trail.Dropped); {
+		case errors.Is(err, ErrDroppedUnread):
+			rejected[u.Ref] = "it was forced, and its old tip cannot be read" + inDoubt
+		case err != nil:
+			return nil, err
+		case len(revival.Commits) > 0:
+			rejected[u.Ref] = "its commit " + revival.Commits[0].String() + " was forced off here; if you want that back, push it with Git"
+		case !trail.Whole:
+			rejected[u.Ref] = "its log lacks some pushes" + inDoubt
 		}
 	}
 	return rejected, ctx.Err()
 }
 
-// mayLackAnUnsettledUpdate reports whether a lost part of the log may hold what moved a ref after the last import.
-func mayLackAnUnsettledUpdate(log api.Log, tip object.ID) bool {
-	last := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return byAMove.MatchString(e.Pusher) })
-	settled := last >= 0 && (log.Entries[last].New == tip || log.Entries[last].Time.After(log.LostBefore))
-	return !log.LostBefore.IsZero() && !settled
+// movers knows which pushers are imports or mirrors.
+type movers struct {
+	target Target
+	known  map[string]bool
+	// err is the first failure to find that out.
+	err error
 }
 
-// Log returns what is left of a ref's latest updates. An update that it lacks may still have happened.
-func (t Target) Log(ctx context.Context, ref string) (api.Log, error) {
-	var log api.Log
-	err := t.client.Do(ctx, http.MethodGet, api.RefPath(t.repo, "/log", ref)+"?limit=1000&partial=true", nil, &log)
-	return log, err
+func (m *movers) has(ctx context.Context, pusher string) bool {
+	if _, isKnown := m.known[pusher]; !isKnown && !IsAMove(pusher) && m.err == nil {
+		m.known[pusher], m.err = m.target.isNamedMirror(ctx, pusher)
+	}
+	return IsAMove(pusher) || m.known[pusher]
+}
+
+// trail reads no log for a branch that one of them moved last.
+func (m *movers) trail(ctx context.Context, ref string) (Trail, error) {
+	record, err := m.target.Record(ctx, ref)
+	if err != nil || m.has(ctx, record.Pusher) {
+		return Trail{Whole: true}, err
+	}
+	log, err := m.target.Log(ctx, ref)
+	trail := TrailOf(record, log, object.ID{}, func(pusher string) bool { return m.has(ctx, pusher) })
+	return trail, cmp.Or(err, m.err)
 }

@@ -43,9 +43,13 @@ func TestAnImportHoldsWhatALostPartOfTheLogMayForbid(t *testing.T) {
 		"an import after the loss":     {[]api.LogEntry{pushed, {Time: lost.Add(time.Minute), Pusher: "token:import"}}, 0},
 		"an import made the ref's tip": {[]api.LogEntry{{Time: lost.Add(-time.Hour), New: update.Old, Pusher: "token:import"}}, 0},
 	} {
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(api.Log{Entries: c.entries, LostBefore: lost})
+			var answer any = api.Ref{ID: update.Old, Pusher: c.entries[0].Pusher}
+			if strings.Contains(r.URL.Path, "/log/") {
+				answer = api.Log{Entries: c.entries, LostBefore: lost}
+			}
+			_ = json.NewEncoder(w).Encode(answer)
 		}))
 		held, err := undoing(t.Context(), source, Target{client: &api.Client{URL: node.URL}, repo: "demo"}, []protocol.Update{update})
 		node.Close()

@@ -17,9 +17,6 @@ func NamedMirror(user string) string {
 	return fmt.Sprintf("/agreements/as-%.16x", sha256.Sum256([]byte(user)))
 }
 
-// IsUsualName reports whether a user name is one that imports and mirrors have by default.
-func IsUsualName(user string) bool { return byAMove.MatchString(":" + user) }
-
 // isNamedMirror takes only the word of an administrator, or of the import's own credential.
 func (t Target) isNamedMirror(ctx context.Context, pusher string) (bool, error) {
 	user := pusher[strings.LastIndex(pusher, ":")+1:]

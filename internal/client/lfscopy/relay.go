@@ -80,12 +80,16 @@ func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Poin
 // OutIfLacking is Out for files that the other server probably has. It downloads no load of which that server has all.
 func (r Relay) OutIfLacking(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
 	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) {
-		// With no file at hand, git-lfs makes one batch request, and fails unless the server wants none.
-		if l.commit(ctx) == nil && r.push(ctx, l, "--all", "there", loadRef) == nil {
+		if r.wantsNone(ctx, l) {
 			return nil, nil
 		}
 		return r.send(ctx, l)
 	})
+}
+
+// wantsNone is for a load with no file at hand. Git-lfs then makes one batch request, and fails unless the other server has them all.
+func (r Relay) wantsNone(ctx context.Context, l load) bool {
+	return l.commit(ctx) == nil && r.push(ctx, l, "--all", "there", loadRef) == nil
 }
 
 func (r Relay) send(ctx context.Context, l load) (missing []lfs.Pointer, _ error) {
@@ -94,16 +98,35 @@ func (r Relay) send(ctx context.Context, l load) (missing []lfs.Pointer, _ error
 		return nil, err
 	}
 	missing, err = l.fetch(ctx, "here", env, nil)
-	var ids []string
-	for _, file := range l.files {
-		if !l.store.lacks(file) {
-			ids = append(ids, file.OID)
-		}
+	sent := slices.DeleteFunc(slices.Clone(l.files), l.store.lacks)
+	if err != nil || len(sent) == 0 {
+		return missing, err
 	}
-	if err == nil && ids != nil {
-		err = r.push(ctx, l, append([]string{"--object-id", "there"}, ids...)...)
+	args := []string{"--object-id", "there"}
+	for _, file := range sent {
+		args = append(args, file.OID)
 	}
+	if err := r.push(ctx, l, args...); err != nil {
+		return missing, err
+	}
+	if err := os.RemoveAll(string(l.store)); err != nil {
+		return missing, err
+	}
+	_, err = r.withLoad(ctx, load{files: sent, failure: l.failure}, func(empty load) ([]lfs.Pointer, error) { return nil, r.confirm(ctx, empty) })
 	return missing, err
+}
+
+// confirm fails the files that the other server lacks after their upload, since git-lfs takes a 422 for advice, and succeeds.
+// A folder, like some servers, wants every file that it is offered, and shows that it has one only by giving it.
+func (r Relay) confirm(ctx context.Context, l load) error {
+	if r.wantsNone(ctx, l) {
+		return nil
+	}
+	refused, err := l.fetch(ctx, "there", r.Env, r.storages()...)
+	for _, file := range refused {
+		l.failure.add(fmt.Errorf("the other server did not keep the file %s", file.OID), file)
+	}
+	return err
 }
 
 // envHere names a nearer URL than the user's settings do, since nothing makes git-lfs drop a header that is set for the same one.

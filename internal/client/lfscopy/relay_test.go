@@ -2,9 +2,12 @@ package lfscopy
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -103,5 +106,40 @@ func TestOneBatchRequestShowsThatTheOtherServerHasEveryFile(t *testing.T) {
 	}
 	if missing, err := relay.OutIfLacking(t.Context(), []lfs.Pointer{there, lacking}); err != nil || !slices.Contains(missing, lacking) {
 		t.Errorf("a file that neither side has is not among %v: %v", missing, err)
+	}
+}
+
+// Git-lfs takes a 422 for advice about content types, and succeeds.
+func TestAnUploadCountsOnlyIfTheOtherServerThenHasTheFile(t *testing.T) {
+	t.Setenv("GIT_CONFIG_GLOBAL", os.DevNull)
+	kept, refused := lfs.PointerTo([]byte("kept")), lfs.PointerTo([]byte("refused"))
+	contents := map[string]string{kept.OID: "kept", refused.OID: "refused"}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var batch lfs.Batch
+		switch oid := path.Base(r.URL.Path); {
+		case r.Method == http.MethodPut && oid == refused.OID:
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		case contents[oid] != "":
+			_, _ = io.WriteString(w, contents[oid])
+		case json.NewDecoder(r.Body).Decode(&batch) != nil:
+			http.NotFound(w, r)
+		default: // It wants every upload, even of a file that it has.
+			for i, o := range batch.Objects {
+				if isThere := strings.HasPrefix(r.URL.Path, "/there"); isThere && batch.Operation == lfs.Download && o.Pointer == refused {
+					batch.Objects[i].Error = &lfs.Error{Code: http.StatusNotFound, Message: "no such file"}
+				} else {
+					batch.Objects[i].Actions = map[lfs.Operation]lfs.Action{batch.Operation: {Href: "http://" + r.Host + "/" + o.OID}}
+				}
+			}
+			w.Header().Set("Content-Type", lfs.MediaType)
+			_ = json.NewEncoder(w).Encode(batch)
+		}
+	}))
+	defer server.Close()
+	relay := Relay{Here: importer.Target{URL: server.URL + "/here.git", Token: "ours"}, URL: server.URL + "/there.git", Dir: t.TempDir()}
+
+	missing, err := relay.Out(t.Context(), []lfs.Pointer{kept, refused})
+	if failure, _ := errors.AsType[*Failure](err); failure == nil || !failure.Files[refused] || failure.Files[kept] || missing != nil {
+		t.Errorf("only the refused file should fail, and it gave %v, %#v", missing, err)
 	}
 }

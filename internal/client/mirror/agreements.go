@@ -1,12 +1,12 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -102,16 +102,15 @@ func (r *round) swapAgreements(ctx context.Context, updates []api.Update, sendin
 
 // noteName lets imports know the mirror's updates, if it was given a name.
 func (r *round) noteName(ctx context.Context, updates []protocol.Update) error {
-	i := slices.IndexFunc(updates, func(u protocol.Update) bool { return !u.Old.IsZero() })
-	if i < 0 || importer.IsUsualName(r.User) {
+	if len(updates) == 0 || importer.IsAMove(":"+r.User) {
 		return nil
 	}
-	path, ref := importer.NamedMirror(r.User), updates[i].Ref
+	path, ref := importer.NamedMirror(r.User), updates[0].Ref
 	notes, _, err := r.readAll(ctx, path)
 	if err != nil || anyIsSure(notes) {
 		return err
 	}
-	swap := api.AgreementSwap{Swap: api.Swap{Old: notes[ref].ID, New: updates[i].Old}, Recovered: r.recovered}
+	swap := api.AgreementSwap{Swap: api.Swap{Old: notes[ref].ID, New: cmp.Or(updates[0].Old, updates[0].New)}, Recovered: r.recovered}
 	if err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, path, ref), swap, &api.Update{}); !isRefusal(err) {
 		return err
 	}

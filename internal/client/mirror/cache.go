@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/git/object"
@@ -139,21 +138,11 @@ func (c cache) fetch(ctx context.Context, side, url string, env []string, tips m
 	if _, err := c.Git(ctx, importer.Settings("gc.autoDetach", "false"), "", "gc", "--auto", "--quiet"); err != nil {
 		return err
 	}
-	err := c.download(ctx, env, wants.String(), url)
+	err := c.Fetch(ctx, env, wants.String(), url)
 	if err == nil {
 		_, err = c.Git(ctx, nil, refs.String(), "update-ref", "--stdin")
 	}
 	return err
-}
-
-// download tries again after a silence, and with more patience, since Git is also silent while it checks a huge history.
-func (c cache) download(ctx context.Context, env []string, refspecs string, args ...string) error {
-	args = append([]string{"fetch", "--stdin", "--no-tags", "--no-write-fetch-head", "--no-auto-gc", "--no-recurse-submodules"}, args...)
-	for patience := importer.MaxSilence / 2; ; patience *= 2 {
-		if _, err := c.Talk(ctx, patience, env, refspecs, args...); !errors.Is(err, importer.ErrSilent) || patience > time.Hour {
-			return err
-		}
-	}
 }
 
 // fetchThere is fetch for the other server, which may give only its present tips. If one has moved since the listing, it takes the
@@ -164,7 +153,7 @@ func (c cache) fetchThere(ctx context.Context, from remote, tips map[string]obje
 		return nil, refusal
 	}
 	const everyRef = "refs/heads/*:refs/unkept/heads/*\nrefs/tags/*:refs/unkept/tags/*\n"
-	if c.download(ctx, from.env(), everyRef, "--dry-run", from.url) != nil { // A dry run keeps the objects, and makes no refs.
+	if c.Fetch(ctx, from.env(), everyRef, "--dry-run", from.url) != nil { // A dry run keeps the objects, and makes no refs.
 		return nil, refusal
 	}
 	var asked strings.Builder

@@ -44,6 +44,14 @@ func TestARefBelongsToTheSideThatLastMovedIt(t *testing.T) {
 		"here there ahead chosen rewound":                       contested,
 		"here there descends chosen replaced":                   contested,
 		"here there descends followed replaced":                 movedHere,
+		"here mirrored unconfirmed":                             importedAhead,
+		"here there ahead mirrored unconfirmed chosen":          importedAhead,
+		"here there mirrored unconfirmed":                       importedAside,
+		"here there descends mirrored unconfirmed":              bringIn,
+		"here there descends followed stillHere revives":        contested,
+		"here there descends followed untraceable":              untraced,
+		"here there ahead chosen untraceable":                   untraced,
+		"here there ahead chosen untraceable made":              pushOut,
 		"here there ahead chosen symbolic":                      alias,
 		"here there ahead chosen stillThere twin":               pushOut,
 		"there chosen stillThere replaced twin":                 maybeAlias,
@@ -54,6 +62,7 @@ func TestARefBelongsToTheSideThatLastMovedIt(t *testing.T) {
 			followed: is("followed"), chosen: is("chosen"), hereDescends: is("ahead"), thereDescends: is("descends"),
 			stillHere: is("stillHere"), stillThere: is("stillThere"), rewound: is("rewound"), replacedHere: is("replaced"),
 			symbolic: is("symbolic"), mayBeSymbolic: is("twin"), inDoubt: is("doubt"), madeHere: is("made"), isTrunk: is("trunk"),
+			unconfirmed: is("unconfirmed"), revives: is("revives"), untraceable: is("untraceable"),
 		}
 		if got := decide(f); got != want {
 			t.Errorf("%s: got %q, want %q", known, got, want)

@@ -15,7 +15,18 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 )
 
-type direction func(lfscopy.Relay, context.Context, []lfs.Pointer) (missing []lfs.Pointer, _ error)
+// A direction is a way to copy files.
+type direction struct {
+	copy func(lfscopy.Relay, context.Context, []lfs.Pointer) (missing []lfs.Pointer, _ error)
+	// notes is the folder of the notes on its missing files (missing.go).
+	notes string
+}
+
+var (
+	inward           = direction{lfscopy.Relay.In, "refs/in"}
+	outward          = direction{lfscopy.Relay.Out, "refs/out"}
+	outwardIfLacking = direction{lfscopy.Relay.OutIfLacking, outward.notes}
+)
 
 // maxSortingTime bounds a round's search for the refs that need no failed file. Each takes a walk of its history.
 const maxSortingTime = time.Minute
@@ -43,21 +54,33 @@ func (r *round) copyLFS(ctx context.Context, way direction, updates []protocol.U
 	return r.holdFor(ctx, failed, slices.Clone(updates), stops)
 }
 
-// carry copies some files, and returns those that failed to come. It then has the round fail at its end.
-// If it cannot tell which those are, it returns them all, and an error.
+// carry is relay for files that a walk has found. It names and notes the missing ones.
 func (r *round) carry(ctx context.Context, way direction, files []lfs.Pointer) (failed []lfs.Pointer, _ error) {
+	missing, failed, err := r.relay(ctx, way, files)
+	r.nameMissing(missing)
+	if err == nil {
+		err = r.noteMissing(ctx, way, missing)
+	}
+	if err != nil {
+		return files, err
+	}
+	return failed, nil
+}
+
+// relay copies some files. Missing are those that their sender lacks. If others fail to come, it has the round fail at its end.
+// It returns an error if it cannot tell which those are.
+func (r *round) relay(ctx context.Context, way direction, files []lfs.Pointer) (missing, failed []lfs.Pointer, _ error) {
 	relay := lfscopy.Relay{
 		Here: r.target, URL: r.remote.url, Env: r.remote.env(), Dir: r.Dir, Progress: r.progress, Wary: r.predatesNotes && !r.BringUndecided,
 	}
-	missing, err := way(relay, ctx, files)
-	r.nameMissing(missing)
+	missing, err := way.copy(relay, ctx, files)
 	if err == nil {
-		return nil, nil
+		return missing, nil, nil
 	}
 	cannotCopy := fmt.Errorf("some files in Git LFS cannot be copied, and --skip-lfs would go on without them: %w", err)
 	failure, isPartial := errors.AsType[*lfscopy.Failure](err)
 	if !isPartial {
-		return files, cannotCopy
+		return nil, nil, cannotCopy
 	}
 	failed = slices.DeleteFunc(slices.Clone(files), func(file lfs.Pointer) bool { return !failure.Files[file] })
 	if errors.Is(failure.Cause, lfscopy.ErrUndecided) {
@@ -65,7 +88,7 @@ func (r *round) carry(ctx context.Context, way direction, files []lfs.Pointer) (
 	} else {
 		r.lfsFailure = cannotCopy
 	}
-	return failed, nil
+	return missing, failed, nil
 }
 
 func without(files, others []lfs.Pointer) []lfs.Pointer {
@@ -77,9 +100,9 @@ func without(files, others []lfs.Pointer) []lfs.Pointer {
 }
 
 func (r *round) nameMissing(missing []lfs.Pointer) {
-	missing = without(missing, r.report.MissingLFS)
+	missing = without(slices.Clone(missing), r.report.MissingLFS)
 	r.report.MissingLFS = append(r.report.MissingLFS, missing...)
-	for _, file := range missing { // The round may never report, and once its refs have moved no other looks at these files.
+	for _, file := range missing { // The round may never report.
 		r.progress.Tell(fmt.Sprintf("the file %s in Git LFS is missing from the side that has its pointer", file.OID))
 	}
 }

@@ -63,6 +63,8 @@ type Mirror struct {
 	// settled has the settled tips (settled.go) that no agreement shows.
 	settled map[string]object.ID
 	old     oldFiles
+	// retriedMissing is when it last asked for all the missing files (missing.go).
+	retriedMissing time.Time
 }
 
 // Report is what a round did or, in a dry run, would have done.
@@ -74,6 +76,8 @@ type Report struct {
 	Held []Held `json:"held"`
 	// MissingLFS are the files in Git LFS that the updates point to, and that their own side lacks.
 	MissingLFS []lfs.Pointer `json:"missing_lfs_files,omitempty"`
+	// StillMissingLFS are those of earlier rounds that neither side has yet. A running mirror asks for them only in some rounds.
+	StillMissingLFS []lfs.Pointer `json:"still_missing_lfs_files,omitempty"`
 	// UndecidedLFS are those that this side lacks, and that may have been deleted here before format 4.
 	UndecidedLFS []lfs.Pointer `json:"undecided_lfs_files,omitempty"`
 	// Behind counts the refs that have yet to get a change, in either direction.

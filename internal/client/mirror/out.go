@@ -3,14 +3,15 @@ package mirror
 import (
 	"context"
 	"slices"
+	"strings"
 
-	"coppice.dev/coppice/internal/client/lfscopy"
+	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
 )
 
 func (r *round) pushOut(ctx context.Context, updates []protocol.Update) error {
-	updates, err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, append(r.settledOn(r.there), r.there[r.target.Trunk]))
+	updates, err := r.copyLFS(ctx, outward, updates, append(r.settledOn(r.there), r.there[r.target.Trunk]))
 	if err != nil {
 		return err
 	}
@@ -71,8 +72,34 @@ func (r *round) pushOnce(ctx context.Context, updates []protocol.Update) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkDiverted(ctx, updates, rejected); err != nil {
+		return err
+	}
 	made := r.note(nil, updates, rejected)
 	r.report.Out = append(r.report.Out, made...)
-	unchanged := slices.DeleteFunc(sure, func(u api.Update) bool { return rejected[u.Ref] == "" || rejected[u.Ref] == unreported })
+	unchanged := slices.DeleteFunc(sure, func(u api.Update) bool {
+		return slices.Contains([]string{"", unreported, diverted}, rejected[u.Ref])
+	})
 	return r.agree(ctx, slices.Concat(made, unchanged))
+}
+
+const diverted = "your Git's pushInsteadOf sent it elsewhere, and the other server does not show it"
+
+// checkDiverted takes no other address's word for a push. That may be the same server over SSH, or another one altogether.
+func (r *round) checkDiverted(ctx context.Context, updates []protocol.Update, rejected importer.Rejections) error {
+	urls, err := r.cache.Git(ctx, importer.Settings("remote.there.url", r.remote.url), "", "remote", "--verbose")
+	isBothWays := func(line string) bool {
+		url, isPush := strings.CutSuffix(line, " (push)")
+		return isPush && strings.HasPrefix(url, "there\t") && slices.Contains(urls, url+" (fetch)")
+	}
+	if err != nil || slices.ContainsFunc(urls, isBothWays) {
+		return err
+	}
+	there, _, err := r.remote.list(ctx, r.cache)
+	for _, u := range updates {
+		if rejected[u.Ref] == "" && there[u.Ref] != u.New {
+			rejected[u.Ref] = diverted
+		}
+	}
+	return err
 }

@@ -31,12 +31,14 @@ type remote struct {
 	url string
 	// place is the same for the usual spellings of one repository, over HTTP and SSH.
 	place string
+	// rough is the place with nothing to tell apart the homes of two SSH users, or the folders app and app.git. 0.5 went by that.
+	rough string
 	// login is for origin, which is a scheme and a host.
 	login  *url.Userinfo
 	origin string
 }
 
-var scpLike = regexp.MustCompile(`^(?:\w[^@:/]*@)?(\w[^@:/]*|\[[^@\]]+\]):([^@:]*)$`)
+var scpLike = regexp.MustCompile(`^(\w[^@:/]*@)?(\w[^@:/]*|\[[^@\]]+\]):([^@:]*)$`)
 
 // errBadURL does not repeat the URL, which may hold a secret.
 var errBadURL = errors.New("the URL must look like https://USER:TOKEN@HOST/PATH, ssh://USER@HOST/PATH, USER@HOST:PATH or file:///PATH; " +
@@ -48,13 +50,15 @@ func parseRemote(typed string) (r remote, err error) {
 	}
 	if !strings.Contains(typed, "://") {
 		if parts := scpLike.FindStringSubmatch(typed); parts != nil {
-			return remote{url: typed, place: place(parts[1], parts[2])}, nil
+			r = remote{url: typed, rough: place(parts[2], parts[3])}
+			r.place = homeOf(strings.TrimSuffix(parts[1], "@"), parts[3]) + r.rough
+			return r, nil
 		}
 		if typed == "" || strings.ContainsAny(typed, ":@") {
 			return r, errBadURL
 		}
 		path, err := filepath.Abs(typed)
-		return remote{url: path, place: place("", path)}, err
+		return remote{url: path, place: place("", path) + besideNamesake(path), rough: place("", path)}, err
 	}
 	u, err := url.Parse(typed)
 	// A password with a slash in it can pass for a port and a path.
@@ -69,8 +73,33 @@ func parseRemote(typed string) (r remote, err error) {
 	default:
 		return r, errBadURL
 	}
-	r.url, r.place = u.String(), place(u.Host, u.Path)
+	r.url, r.rough = u.String(), place(u.Host, u.Path)
+	switch r.place = r.rough; {
+	case u.Scheme == "file":
+		r.place += besideNamesake(u.Path)
+	case u.Scheme == "ssh" && strings.HasPrefix(u.Path, "/~/"):
+		r.place = homeOf(u.User.Username(), u.Path[1:]) + r.rough
+	}
 	return r, nil
+}
+
+// homeOf marks the place of a path that is in an SSH user's home. The user "git" is a forge's, whose paths are the same over HTTP.
+func homeOf(user, path string) string {
+	if user == "" || user == "git" || strings.HasPrefix(path, "/") {
+		return ""
+	}
+	return user + "@"
+}
+
+// besideNamesake marks the place of the folder app if there is also an app.git.
+func besideNamesake(path string) string {
+	path = strings.TrimSuffix(filepath.Clean(path), "/.git")
+	_, absent := os.Stat(path)
+	_, namesakeAbsent := os.Stat(path + ".git")
+	if absent != nil || namesakeAbsent != nil {
+		return ""
+	}
+	return "/.git"
 }
 
 // user is the name under which a command pushes the remote's refs here. It tells them from those of any other server.
@@ -79,7 +108,7 @@ func (r remote) user(command string) string {
 }
 
 // ImportUser returns the name under which to import a folder, so that a mirror of the same repository follows those refs.
-// A `git clone --mirror` stands for its origin. Any other clone may have branches of its own, and stands for itself.
+// A `git clone --mirror` stands for its origin, and any other clone for itself. That is only a guess, so no ref is forced on it alone.
 func ImportUser(ctx context.Context, source *importer.Source) string {
 	ask := func(args ...string) string {
 		lines, _ := source.Git(ctx, nil, "", args...) // Git fails if a setting is absent.

@@ -1,6 +1,9 @@
 package mirror
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -35,6 +38,28 @@ func TestATokenIsRedactedInEitherPartOfALogin(t *testing.T) {
 		r, _ := parseRemote("https://" + login + "@example.com/app")
 		if got := r.redact("no such name: " + token); got != "no such name: [secret]" {
 			t.Errorf("with %s, the user is told %q", login, got)
+		}
+	}
+}
+
+func TestRepositoriesWithLikeNamesAreTwoPlaces(t *testing.T) {
+	app := filepath.Join(t.TempDir(), "app")
+	if err := errors.Join(os.Mkdir(app, 0o700), os.Mkdir(app+".git", 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for _, pair := range [][2]string{
+		{"ann@example.com:app.git", "bob@example.com:app.git"}, {"ssh://ann@example.com/~/app", "ssh://bob@example.com/~/app"},
+		{app, app + ".git"}, {"file://" + app + "/.git", "file://" + app + ".git"},
+	} {
+		one, _ := parseRemote(pair[0])
+		other, _ := parseRemote(pair[1])
+		if one.place == other.place {
+			t.Errorf("%q are one place", pair)
+		}
+		// Either goes on from the refs of 0.5, once it has seen their tips.
+		earlier := "token:" + remote{place: other.rough}.user(defaultUser)
+		if m := (&Mirror{remote: one}); !m.isOwn(earlier) || m.isNamed(earlier) {
+			t.Errorf("a mirror of %s should only guess that %s is its own", pair[0], earlier)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"coppice.dev/coppice/internal/client/importer"
-	"coppice.dev/coppice/internal/client/lfscopy"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -68,6 +67,9 @@ func (r *round) run(ctx context.Context) error {
 		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))
 	}
 	defer func() { r.report.Behind -= len(r.report.In) + len(r.report.Out) }()
+	if err := r.retryMissing(ctx); err != nil {
+		return err
+	}
 	if err := r.copyOldFiles(ctx); err != nil {
 		return err
 	}
@@ -163,7 +165,7 @@ func (r *round) sort(found []*difference) (in, out []protocol.Update) {
 			out = append(out, protocol.Update{Ref: d.ref, Old: d.there, New: d.here})
 		case ignore:
 			r.ignored[d.ref] = d.here
-		case movedHere, deletedThere:
+		case movedHere, deletedThere, importedAhead:
 			r.report.Held = append(r.report.Held, Held{d.ref, string(verdict)})
 		default:
 			r.report.Held = append(r.report.Held, Held{d.ref, string(verdict)})
@@ -194,7 +196,7 @@ func isDeletion(u protocol.Update) bool { return u.New.IsZero() }
 
 // bringIn deletes last, so that a renamed branch is never without a name. Only x must go before x/y can come, and the reverse.
 func (r *round) bringIn(ctx context.Context, updates []protocol.Update) error {
-	moves, err := r.copyLFS(ctx, lfscopy.Relay.In, slices.DeleteFunc(slices.Clone(updates), isDeletion), r.settledOn(r.here))
+	moves, err := r.copyLFS(ctx, inward, slices.DeleteFunc(slices.Clone(updates), isDeletion), r.settledOn(r.here))
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"coppice.dev/coppice/internal/client/lfscopy"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
@@ -16,7 +15,8 @@ import (
 
 // A tip is settled once a mirror or an import has copied or named every file in Git LFS that its history points to. Walks stop at such tips,
 // since all history is too much to walk in each round. That a side has a commit shows nothing: git-lfs sends no file
-// that it takes the server to have. The evidence is an agreement, or a push by either, unless it has left a note (skipped.go).
+// that it takes the server to have. The evidence is an agreement, or an import's push, unless either has left a note (skipped.go).
+// A mirror's own push is none: its name may have come from another address, where its notes have stayed.
 
 // settledOn returns the settled tips of a side that has some refs.
 func (r *round) settledOn(refs map[string]object.ID) []object.ID {
@@ -54,7 +54,7 @@ func (r *round) agreeOnEqual(ctx context.Context, found []*difference) error {
 		return r.settled[ref] == tip || r.settledByAgreement(ref, tip) == tip
 	}
 	maps.DeleteFunc(unsettled, isSettled)
-	if err := r.findOwnPushes(ctx, slices.Collect(maps.Keys(unsettled))); err != nil {
+	if err := r.findImports(ctx, slices.Collect(maps.Keys(unsettled))); err != nil {
 		return err
 	}
 	maps.DeleteFunc(unsettled, isSettled)
@@ -78,16 +78,27 @@ func (r *round) settle(ctx context.Context, tips map[string]object.ID) error {
 	if err := r.fetchHere(ctx, reaching); err != nil {
 		return err
 	}
-	done, err := r.copyLFS(ctx, lfscopy.Relay.In, due, r.settledOn(r.here))
-	for _, u := range done {
+	stops := r.settledOn(r.here)
+	done, err := r.copyLFS(ctx, inward, due, stops)
+	if err != nil {
+		return err
+	}
+	// A ref with no agreement may have gone out without its files, at another address.
+	mayOwe := func(u protocol.Update) bool { return r.chooses(u.Ref) && r.agreed[u.Ref].ID.IsZero() }
+	owing := slices.DeleteFunc(slices.Clone(done), func(u protocol.Update) bool { return !mayOwe(u) })
+	if !r.chooses(r.target.Trunk) {
+		stops = append(stops, r.there[r.target.Trunk])
+	}
+	sent, err := r.copyLFS(ctx, outwardIfLacking, owing, stops)
+	for _, u := range append(slices.DeleteFunc(done, mayOwe), sent...) {
 		r.settled[u.Ref] = u.New
 	}
 	return err
 }
 
-// findOwnPushes settles those of some refs that a mirror or an import pushed and made no agreement on, and the last such tip of trunk.
-func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
-	pushed, err := r.readOwnPushes(ctx, refs)
+// findImports settles those of some refs that an import pushed with all their files, and the last such tip of trunk.
+func (r *round) findImports(ctx context.Context, refs []string) error {
+	pushed, err := r.readImports(ctx, refs)
 	if err != nil || len(pushed) == 0 {
 		return err
 	}
@@ -97,25 +108,24 @@ func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
 		return err
 	}
 	lacked, _, err := r.readAll(ctx, importLacked)
-	if err != nil {
+	if err != nil || len(lacked) > 0 {
 		return err
 	}
 	for ref, push := range pushed {
-		mayLack := len(lacked) > 0 && byAnImport.MatchString(push.Pusher)
-		if !mayLack && skipped[ref].ID.IsZero() {
+		if skipped[ref].ID.IsZero() {
 			r.settled[ref] = push.New
 		}
 	}
 	return nil
 }
 
-func (r *round) readOwnPushes(ctx context.Context, refs []string) (map[string]api.LogEntry, error) {
+func (r *round) readImports(ctx context.Context, refs []string) (map[string]api.LogEntry, error) {
 	records := make([]api.Ref, len(refs))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(ReadsAtOnce)
 	for i, ref := range refs {
 		reads.Go(func() (err error) {
-			records[i], err = r.readRecord(reading, ref)
+			records[i], err = r.target.Record(reading, ref)
 			return err
 		})
 	}
@@ -124,7 +134,7 @@ func (r *round) readOwnPushes(ctx context.Context, refs []string) (map[string]ap
 	}
 	pushed := map[string]api.LogEntry{}
 	for i, record := range records {
-		if r.isOwn(record.Pusher) {
+		if r.isOwnImport(record.Pusher) {
 			pushed[refs[i]] = api.LogEntry{New: record.ID, Pusher: record.Pusher}
 		}
 	}
@@ -134,7 +144,7 @@ func (r *round) readOwnPushes(ctx context.Context, refs []string) (map[string]ap
 		return pushed, nil
 	}
 	log, err := r.target.Log(ctx, trunk)
-	if i := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return r.isOwn(e.Pusher) }); i >= 0 {
+	if i := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return r.isOwnImport(e.Pusher) }); i >= 0 {
 		pushed[trunk] = log.Entries[i]
 	}
 	return pushed, err

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/client/importer"
-	"coppice.dev/coppice/internal/client/lfscopy"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
@@ -58,7 +57,7 @@ func (r *round) noteSkipped(ctx context.Context, updates []protocol.Update) erro
 	notes := r.skipped // Those stay as they were before the listings, for clearSkipped.
 	for try := 1; ; try++ {
 		// A ref that the token may not change gets no evidence either.
-		err := r.swapSkipped(ctx, notes, updates, http.StatusForbidden)
+		err := r.swapNotes(ctx, skippedLFS, notes, updates, http.StatusForbidden)
 		if statusOf(err) != http.StatusConflict || try == maxNotingTries {
 			return err
 		}
@@ -91,18 +90,20 @@ func (r *round) clearSkipped(ctx context.Context) error {
 	if trunk := r.target.Trunk; !r.chooses(trunk) || r.skipped[trunk].ID.IsZero() {
 		stops = append(stops, r.there[trunk])
 	}
-	sent, err := r.copyLFS(ctx, lfscopy.Relay.Out, owed, stops)
+	sent, err := r.copyLFS(ctx, outward, owed, stops)
 	if err != nil {
 		return err
 	}
 	for _, u := range sent {
 		removals = append(removals, protocol.Update{Ref: u.Ref})
 	}
-	return r.swapSkipped(ctx, r.skipped, removals, http.StatusForbidden, http.StatusConflict)
+	return r.swapNotes(ctx, skippedLFS, r.skipped, removals, http.StatusForbidden, http.StatusConflict)
 }
 
-// swapSkipped gives each ref's note a new tip, or none. It passes over the refusals that have some statuses.
-func (r *round) swapSkipped(ctx context.Context, notes map[string]api.Agreement, updates []protocol.Update, harmless ...int) error {
+// swapNotes gives some notes of one kind a new tip, or none. It passes over the refusals that have some statuses.
+func (r *round) swapNotes(
+	ctx context.Context, kind string, notes map[string]api.Agreement, updates []protocol.Update, harmless ...int,
+) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(ReadsAtOnce)
 	for _, u := range updates {
@@ -111,7 +112,7 @@ func (r *round) swapSkipped(ctx context.Context, notes map[string]api.Agreement,
 			continue
 		}
 		writes.Go(func() error {
-			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(skippedLFS), u.Ref), swap, &api.Update{})
+			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(kind), u.Ref), swap, &api.Update{})
 			if slices.Contains(harmless, statusOf(err)) {
 				return nil
 			}

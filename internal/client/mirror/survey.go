@@ -2,7 +2,7 @@ package mirror
 
 import (
 	"context"
-	"net/http"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -22,6 +23,7 @@ const ReadsAtOnce = 16
 type difference struct {
 	ref                 string
 	here, there, agreed object.ID
+	trail               importer.Trail
 	facts
 }
 
@@ -88,11 +90,11 @@ func (r *round) suspectAliases(found []*difference) {
 func (r *round) readRecords(ctx context.Context, d *difference) error {
 	if !d.existsHere {
 		if d.stillThere && d.chosen {
-			return r.readLog(ctx, d)
+			return r.readLog(ctx, d, api.Ref{})
 		}
 		return nil
 	}
-	record, err := r.readRecord(ctx, d.ref)
+	record, err := r.target.Record(ctx, d.ref)
 	if err != nil {
 		return err
 	}
@@ -100,11 +102,12 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 	isImported := byAnImport.MatchString(record.Creator)
 	d.followed = r.isOwn(record.Creator) || d.existsThere && (d.isTrunk || isImported)
 	d.madeHere = record.Creator != "" && !r.isOwn(record.Creator) && !isImported
-	isUnmoved := d.mirrored || d.stillHere && !d.inDoubt
+	isAgreed := d.stillHere && !d.inDoubt
+	d.unconfirmed = d.mirrored && !d.madeHere && !isAgreed && !r.isNamed(record.Pusher)
 	switch {
-	case isUnmoved:
+	case d.mirrored:
 	case d.existsThere:
-		return r.readLog(ctx, d)
+		return r.readLog(ctx, d, record)
 	case d.followed && d.agreed.IsZero():
 		d.followed, err = r.wasEverThere(ctx, d)
 	}
@@ -127,20 +130,18 @@ func (r *round) wasEverThere(ctx context.Context, d *difference) (bool, error) {
 	return !mayBeRenamed, nil
 }
 
-// readRecord returns zero for a ref that is gone.
-func (r *round) readRecord(ctx context.Context, ref string) (record api.Ref, _ error) {
-	if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "", ref), nil, &record); !api.IsNotFound(err) {
-		return record, err
-	}
-	return record, nil
-}
-
 // readLog looks for the update that took the ref here off the tip that is there. An entry is written by its update's own swap, so
 // a recovery that loses either loses both.
-func (r *round) readLog(ctx context.Context, d *difference) error {
+func (r *round) readLog(ctx context.Context, d *difference, record api.Ref) error {
 	log, err := r.target.Log(ctx, d.ref)
 	if err != nil {
 		return err
+	}
+	if d.existsHere {
+		d.trail = importer.TrailOf(record, log, d.agreed, func(pusher string) bool {
+			return r.isOwn(pusher) || importer.IsAMove(pusher) || pusher == expiry
+		})
+		d.untraceable = d.agreed.IsZero() && !d.trail.Whole
 	}
 	for i, e := range log.Entries {
 		if r.isOwn(e.Pusher) || e.Pusher == expiry {
@@ -160,11 +161,22 @@ var byAnImport = regexp.MustCompile(":" + importer.User + `(-[0-9a-f]{8})?$`)
 
 // isOwn takes a pusher as a record has it: the name of a token, which may change, and then that of a user.
 func (m *Mirror) isOwn(pusher string) bool {
+	rough := remote{place: m.remote.rough}
+	guesses := []string{m.remote.user(importer.User), rough.user(importer.User), rough.user(defaultUser)}
+	return m.isNamed(pusher) || slices.ContainsFunc(guesses, func(user string) bool { return strings.HasSuffix(pusher, ":"+user) })
+}
+
+// isNamed reports whether a pusher is this mirror, or one that it was told to take over from.
+func (m *Mirror) isNamed(pusher string) bool {
 	if m.User == importer.User && byAnImport.MatchString(pusher) {
 		return true
 	}
-	users := []string{m.User, m.remote.user(defaultUser), m.remote.user(importer.User)}
-	return slices.ContainsFunc(users, func(user string) bool { return strings.HasSuffix(pusher, ":"+user) })
+	return strings.HasSuffix(pusher, ":"+m.User) || strings.HasSuffix(pusher, ":"+m.remote.user(defaultUser))
+}
+
+// isOwnImport reports whether a pusher is an import whose folder seemed to stand for the other server.
+func (m *Mirror) isOwnImport(pusher string) bool {
+	return strings.HasSuffix(pusher, ":"+m.remote.user(importer.User))
 }
 
 func (r *round) fetchHere(ctx context.Context, tips map[string]object.ID) error {
@@ -207,18 +219,40 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 		if !isOnBothSides || !isBranch(d.ref) || d.isTheirs() {
 			continue
 		}
-		wentBack := func(earlier, later object.ID) bool {
-			if d.agreed.IsZero() || earlier == d.agreed || history.Reaches(ctx, earlier, d.agreed) {
-				return false
-			}
-			mergesBoth := history.Reaches(ctx, later, d.agreed) && !history.Reaches(ctx, d.agreed, earlier)
-			return !mergesBoth
-		}
-		if d.hereDescends = history.Reaches(ctx, d.here, d.there); d.hereDescends {
-			d.rewound = d.rewound || wentBack(d.there, d.here)
-		} else if d.thereDescends = history.Reaches(ctx, d.there, d.here); d.thereDescends {
-			d.rewound = wentBack(d.here, d.there)
+		if err := r.findRewinds(ctx, history, d); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// findRewinds finds out whether one tip of a branch descends from the other, and whether that is because a side has gone back.
+func (r *round) findRewinds(ctx context.Context, history *importer.History, d *difference) error {
+	wentBack := func(from, earlier, later object.ID) bool {
+		if from.IsZero() || earlier == from || history.Reaches(ctx, earlier, from) {
+			return false
+		}
+		mergesBoth := history.Reaches(ctx, later, from) && !history.Reaches(ctx, from, earlier)
+		return !mergesBoth
+	}
+	if d.hereDescends = history.Reaches(ctx, d.here, d.there); d.hereDescends {
+		d.rewound = d.rewound || wentBack(d.agreed, d.there, d.here)
+		if start := d.trail.Start; d.chosen && r.isOwn(start.Pusher) { // That tip came from there, though no agreement may say so.
+			d.rewound = d.rewound || wentBack(start.New, d.there, d.here)
+		}
+		return nil
+	}
+	if d.thereDescends = history.Reaches(ctx, d.there, d.here); !d.thereDescends {
+		return nil
+	}
+	if d.rewound = wentBack(d.agreed, d.here, d.there); decide(d.facts) != bringIn {
+		return nil
+	}
+	revival, err := r.target.Revival(ctx, r.cache.Source, protocol.Update{Ref: d.ref, Old: d.here, New: d.there}, d.trail.Dropped)
+	if errors.Is(err, importer.ErrDroppedUnread) {
+		d.untraceable = true
+		return nil
+	}
+	d.revives = len(revival.Commits) > 0 && !revival.IsMerged // To merge the two sides is how people release a ref.
+	return err
 }

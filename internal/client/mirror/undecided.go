@@ -53,10 +53,10 @@ func (r *round) copyOldFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.old.in, err = r.carry(ctx, lfscopy.Relay.In, r.old.in); err != nil {
+	if r.old.in, err = r.carry(ctx, inward, r.old.in); err != nil {
 		return err
 	}
-	if r.old.out, err = r.carry(ctx, lfscopy.Relay.OutIfLacking, without(r.old.out, r.old.in)); err != nil {
+	if r.old.out, err = r.carry(ctx, outwardIfLacking, without(r.old.out, r.old.in)); err != nil {
 		return err
 	}
 	if len(r.old.in)+len(r.old.out) > 0 {
