@@ -72,6 +72,19 @@ func keysIn(text string, asked api.NewCredential) (keys []api.NewCredential, _ e
 	return keys, nil
 }
 
+// tellOfNamesakes names the keys that keysIn may have numbered after one that was revoked. They may as well be someone else's.
+func tellOfNamesakes(cmd *cobra.Command, name string) {
+	keys, err := listCredentials(cmd, auth.KindKey)
+	if err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Other keys from the same file may still work, and could not be listed: %v\n", err)
+	}
+	for _, key := range keys.Credentials {
+		if number, isNumbered := strings.CutPrefix(key.Name, name+"-"); isNumbered && strings.Trim(number, "0123456789") == "" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The key %s (%s) still works. If it came from the same file, revoke it too.\n", key.Name, key.ID)
+		}
+	}
+}
+
 // addKeys goes on past a key that is refused, so that a file which has grown can be given again.
 func addKeys(cmd *cobra.Command, keys []api.NewCredential) (added []api.Credential, _ error) {
 	var failures []error

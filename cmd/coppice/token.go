@@ -73,7 +73,11 @@ func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra
 		if id, isToken := auth.IDOfToken(args[0]); isToken {
 			args[0] = id
 		}
-		return call[api.Credential](revoke, http.MethodDelete, path+"/"+url.PathEscape(args[0]), nil)
+		revoked, err := call[api.Credential](revoke, http.MethodDelete, path+"/"+url.PathEscape(args[0]), nil)
+		if err == nil && kind == auth.KindKey {
+			tellOfNamesakes(revoke, revoked.Name)
+		}
+		return revoked, err
 	}, func(w io.Writer, c api.Credential) {
 		fmt.Fprintf(w, "Revoked %s (%s)\n", cmp.Or(c.Name, "a minted token"), c.ID)
 	})
