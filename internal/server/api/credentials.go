@@ -230,6 +230,8 @@ func (s *server) revokeCredential(kind auth.Kind) func(context.Context, request)
 		case len(found) > 1:
 			return Credential{}, conflict("%d %ss have that name; give an id", len(found), kind)
 		}
+		ctx, cancel := outlastingCaller(ctx)
+		defer cancel()
 		if err := s.Catalog.Revoke(ctx, found[0]); err != nil {
 			return Credential{}, refusalAsConflict(err)
 		}

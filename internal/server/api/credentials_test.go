@@ -2,15 +2,21 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 func TestPagesOfCredentialsMissNoneThoughSomeAreRevoked(t *testing.T) {
@@ -157,4 +163,38 @@ func TestAnAdministratorSaysWhetherAFleetSharesAToken(t *testing.T) {
 	n.want(403, token, "PATCH", "/tokens/write", Sharing{new(true)}, nil)
 	n.want(400, n.admin, "PATCH", "/tokens/write", struct{}{}, nil)
 	n.want(404, n.admin, "PATCH", "/keys/write", Sharing{new(true)}, nil)
+}
+
+// slowToBind takes a second to bind its shards, as when one's leader is paused.
+type slowToBind struct{ refstore.Store }
+
+func (s slowToBind) Raise(ctx context.Context, watermark refstore.Fence) error {
+	if !wait.For(ctx, time.Second) {
+		return ctx.Err()
+	}
+	return s.Store.Raise(ctx, watermark)
+}
+
+func TestATokenThatRevokesItselfIsToldThatItDid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gatewaytest.New(t, pushtest.NewCluster(t))
+		defer time.Sleep(time.Hour) // Background work ends.
+		store := g.Cluster.Gateway(slowToBind{g.Cluster.Refs}, g.Cluster.Packs).Store
+		mux := New(Config{Catalog: g.Catalog, Gateway: g.Gateway, ObjectDB: store})
+		g.Token(auth.Admin)
+		call := func(token, method, path, body string) *httptest.ResponseRecorder {
+			request, answer := httptest.NewRequest(method, "/api/v1"+path, strings.NewReader(body)), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer "+token)
+			mux.ServeHTTP(answer, request)
+			return answer
+		}
+		var minted Credential
+		json.Unmarshal(call(g.Token(auth.Write), "POST", "/tokens", `{"repos":["demo"],"access":"read"}`).Body.Bytes(), &minted)
+		for _, token := range []string{minted.Token, g.Token(auth.Admin)} {
+			id, _ := auth.IDOfToken(token)
+			if answer := call(token, "DELETE", "/tokens/"+id, ""); answer.Code != 200 {
+				t.Errorf("it got %d: %s", answer.Code, answer.Body)
+			}
+		}
+	})
 }

@@ -82,10 +82,18 @@ func (s *server) revokeToken(ctx context.Context, r request) (Credential, error)
 	if !isMinted {
 		return s.revokeCredential(auth.KindToken)(s.provided(ctx, r), r)
 	}
+	ctx, cancel := outlastingCaller(ctx)
+	defer cancel()
 	if err := s.Catalog.RevokeMinted(ctx, revocation, r.Who); err != nil {
 		return Credential{}, refusalAsConflict(err)
 	}
 	return Credential{ID: id, Expires: revocation.Expires}, s.enforce(ctx)
+}
+
+// outlastingCaller is the context of a revocation, which only its time ends. A request is cancelled once its credential is revoked,
+// so one that revokes its own would otherwise be cut short, and could not be made again.
+func outlastingCaller(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 }
 
 func mayRevokeNow(who auth.Identity) bool {

@@ -281,6 +281,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 		Credential: c.Who.Issue(), Admin: c.Who.Access == auth.Admin, Options: ch.options.passed,
 		Pack: ch.pack, Upload: ch.upload, Quota: ch.quota, Received: ch.received, Resent: ch.resent, Lister: g.Lister,
 		Nearby: func(ctx context.Context) []string { return g.Lister.Nearby(ctx, c.Caller) },
+		Owned:  func(ctx context.Context) []string { return g.Lister.Owned(ctx, c.Caller) },
 		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {
 			return g.recheckAt(ctx, c, revision)
 		},

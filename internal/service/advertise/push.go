@@ -298,6 +298,15 @@ func (s *repoState) showable(tips []refdb.Tip, expected []string) []refdb.Tip {
 	return existing(tips)
 }
 
+// Owned names the caller's own refs that a push is shown, but for those whose shards are down.
+func (v *Lister) Owned(ctx context.Context, c Caller) []string {
+	if c.Branch != "" {
+		return nil
+	}
+	p, _ := v.readPusher(ctx, c) // The push will say what it could not find.
+	return refsOf(p.own.Tips)
+}
+
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.
 func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	if c.Branch != "" {

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 )
@@ -175,7 +174,3 @@ func (s *search) close() {
 		s.releasePermit()
 	}
 }
-
-// bucketFailed rules out a scan of many lines. Each would fail in its turn, and the searches that piled
-// up so would swamp the bucket once it was back.
-func (s *search) bucketFailed() bool { return errors.Is(s.failure, packstore.ErrBucket) }

@@ -202,6 +202,8 @@ type session struct {
 	kept    *lasting
 	// cannotShare says that shareForFilter has failed, and is not to be waited for again.
 	cannotShare bool
+	// bucketFailure is set once a read of the bucket has failed.
+	bucketFailure error
 	// thin says that deltas may lean on what the client has.
 	thin bool
 	// offsets says that each base in the pack is named by its offset, whether or not the pack is thin.

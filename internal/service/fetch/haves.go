@@ -66,7 +66,7 @@ func (s *session) addHave(root objectdb.Root) {
 // matchHave looks on every line that has a gap, as several may hold the commit, and past what is
 // wanted of them, as the client may be ahead.
 //
-// A have that is not found only makes the pack larger, so no lost pack fails the search. If the fetch needs that
+// A have that is not found only makes the pack larger, so neither a lost pack nor the bucket fails the search. If the fetch needs that
 // pack, its plan will say so.
 func (s *session) matchHave(ctx context.Context, id object.ID) error {
 	s.reader.SkipLost = true
@@ -86,16 +86,20 @@ func (s *session) matchHave(ctx context.Context, id object.ID) error {
 			}
 		}
 		span.Last = max(span.Last, span.Line.Visible())
+		span, _ = s.readable(span)
 		root, found, err := objectdb.Scope{span}.FindRoot(ctx, id)
 		if found {
 			s.addHave(root)
 		}
-		if err != nil && !objectdb.NoCopy(err) {
+		if err != nil && !s.doesWithout(err) {
 			return err
 		}
 	}
 	return nil
 }
+
+// doesWithout reports whether a read failed for a pack that the fetch may not need.
+func (s *session) doesWithout(err error) bool { return objectdb.NoCopy(err) || s.noteBucket(err) }
 
 // indexPrivateRoots maps each root of the wanted private lines, which are short, to those that hold
 // it. Lines that are shared or have lost packs must be asked about every have, and go under the zero id.
@@ -112,9 +116,13 @@ func (s *session) indexPrivateRoots(ctx context.Context) error {
 		}
 	}
 	s.privateRoots = index
-	return eachSpan(ctx, private, func(span objectdb.Span) error {
+	err := eachSpan(ctx, private, func(span objectdb.Span) error {
 		return eachRoot(ctx, span, func(root objectdb.Root) { index[root.ID] = append(index[root.ID], span) })
 	})
+	if s.noteBucket(err) {
+		s.privateRoots, err = map[object.ID][]objectdb.Span{{}: s.gap.needed}, nil
+	}
+	return err
 }
 
 // worthLooking reports whether a have on some other line could save that many bytes. Such a have
@@ -202,8 +210,12 @@ func (s *session) ready(ctx context.Context) (bool, error) {
 		if span.After > 0 {
 			continue
 		}
-		first, err := span.Line.Root(ctx, 1)
-		if objectdb.NoCopy(err) {
+		var first objectdb.Root
+		_, err := s.readable(objectdb.Span{Line: span.Line, Last: 1})
+		if err == nil {
+			first, err = span.Line.Root(ctx, 1)
+		}
+		if s.doesWithout(err) {
 			return false, nil // Only a later have can spare the fetch that pack.
 		} else if err != nil {
 			return false, err

@@ -69,7 +69,7 @@ func (s *search) ask(ctx context.Context, how lookup, ids []object.ID, misses in
 	if s.content && s.Args.Filter != "" {
 		asked.Within = s.commitsWith
 	}
-	for size := min(misses, maxIndexMisses); min(len(ids), misses) > 0 && !s.bucketFailed(); size = batchPacks {
+	for size := min(misses, maxIndexMisses); min(len(ids), misses) > 0; size = batchPacks {
 		asked.IDs, ids = ids[:min(size, len(ids))], ids[min(size, len(ids)):]
 		err := s.usage.work(ctx, len(asked.IDs)*stepsPerCall)
 		if err == nil {

@@ -87,7 +87,7 @@ func (s *search) tolerate(ctx context.Context, err error) error {
 }
 
 func (s *search) note(failure error) {
-	if !s.bucketFailed() {
+	if s.noteBucket(failure) || !s.bucketFailed() {
 		s.failure = failure
 	}
 }
@@ -212,7 +212,7 @@ func (s *search) onLines(ctx context.Context, records []*refdb.Record) error {
 	records = slices.DeleteFunc(records, func(r *refdb.Record) bool { return r == nil || r.Line == nil })
 	for batch := range slices.Chunk(records, batchPacks) {
 		many := len(batch) > parallelReads && len(s.missing) > 0
-		if many {
+		if many && s.bucketFailure == nil {
 			s.prefetch(ctx, batch)
 		}
 		for _, record := range batch {
@@ -291,6 +291,10 @@ func (s *search) on(ctx context.Context, record *refdb.Record) error {
 // shorter, so thousands of ids on thousands of lines cost their sum and not their product.
 func (s *search) in(ctx context.Context, span objectdb.Span) error {
 	span.After = s.searched[span.Line.ID]
+	span, unread := s.readable(span)
+	if unread != nil && len(s.missing) > 0 {
+		s.note(unread)
+	}
 	if span.After >= span.Last || len(s.missing) == 0 {
 		return nil
 	}

@@ -78,6 +78,26 @@ func (s *stored) addScopeHolder(ctx context.Context, id object.ID) {
 	s.note(err)
 }
 
+// addOwnHolder searches all the caller's own refs, since it was shown them all, and reports whether one holds the object.
+// It does not if a missing parent, or a line that is lost or severed, explains the lack. A shard that is down is no such sign.
+func (s *stored) addOwnHolder(ctx context.Context, id object.ID) bool {
+	isDoomed := s.push.holders.lacksParent.Load() || s.failure != nil && !errors.Is(s.failure, refstore.ErrUnavailable)
+	if s.push.Owned == nil || isDoomed || s.isStranded(ctx) {
+		return false
+	}
+	added, err := s.addHolder(ctx, id, func(yield func(refdb.Tip, error) bool) {
+		for _, ref := range s.push.Owned(ctx) {
+			if !yield(refdb.Tip{Ref: ref}, nil) {
+				return
+			}
+		}
+	})
+	if !errors.Is(err, errHeld) {
+		s.note(err)
+	}
+	return added
+}
+
 // addListedHolder searches the listed refs that this push does not create. The caller may have been shown them, and they
 // have since become too many to show. No failure counts, since a client that pushes again is not shown them.
 //

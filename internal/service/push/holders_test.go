@@ -57,6 +57,26 @@ func TestAPushMayRestOnARefThatWasUnlistedAfterItWasShown(t *testing.T) {
 	}
 }
 
+func TestAPushMayRestOnAnyOfTheCallersOwnRefs(t *testing.T) {
+	shrink(t, push.MaxListedSearched, 2)
+	c, git, first := start(t)
+	var owned []string
+	for i := range 8 {
+		tip := git.Commit(Files{"picked": fmt.Sprint(i)}, first)
+		owned = append(owned, fmt.Sprint("refs/heads/agents/", i))
+		c.Push(owned[i], tip, git.Pack(tip, first))
+	}
+	for name, refs := range map[string]refstore.Store{"healthy": c.Refs, "outage": oneRefDown{c.Refs, owned[0]}} {
+		picked := git.Commit(Files{"picked": "7"}, first)
+		request := c.Request("refs/heads/"+name, object.ID{}, picked, git.PackOf(picked))
+		request.Lister, request.Nearby = noRef{}, func(context.Context) []string { return owned[:1] }
+		request.Owned = func(context.Context) []string { return owned }
+		if err := c.Gateway(refs, c.Packs).Pusher.Push(t.Context(), request)[0].Err; err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 // oneRefDown has lost the shard of a ref.
 type oneRefDown struct {
 	refstore.Store

@@ -48,6 +48,8 @@ type Request struct {
 	Visibility Visibility
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
 	Nearby func(context.Context) []string
+	// Owned, if not nil, names all the caller's own refs, of which Nearby has only the latest. They may be very many.
+	Owned func(context.Context) []string
 	// Lister, if not nil, has the listed refs, which the caller may have been shown as well.
 	Lister Lister
 	// MayCreate, if not nil, is asked before each ref is created, with a context that ends after the swap.

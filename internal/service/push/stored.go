@@ -428,6 +428,9 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 	if looksOn() && s.addSharedRefs(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
 	}
+	if looksOn() && s.addOwnHolder(ctx, id) {
+		e, found, err = s.entryAtHand(ctx, id)
+	}
 	if looksOn() && s.push.Lister != nil {
 		s.addListedHolder(ctx, id)
 		e, found, err = s.entryAtHand(ctx, id)
