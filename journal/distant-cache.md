@@ -20,12 +20,13 @@ Only the chosen ones were built. The others lost by reasoning.
 | What ends a long answer? | The cache renews a ticket | Home would need a second, stateless form of the read lease. |
 | | **Home keeps the request open, and sends a ticket each second** | The lease, revocation and a cut-off gateway work as they do directly. The cache must read ahead without limit, hence its spool, and loses a connection each time, hence its own pool. |
 | Who is told the capabilities at once? | Anyone | It would show which repositories exist. |
-| | **A token that home has told** | So a token's first command takes one more trip. |
+| | A token that home has told | 0.5 did so, and [was wrong about formats and overloads](bugs/cache-keeps-copies-of-what-home-decides.md). |
+| | **No one** | So each fetch takes one more trip than the figures below, which are of 0.5. |
 
 ## Figures
 
 `scripts/bench far` gives long trips as the rise in the time of stock Git at 200 ms. `TestEachCommandTakesFewLongTrips` counts them exactly, on a simulated clock:
-one for a listing, two for a push, its fetch or a warm clone, and four for a cold clone by a new token.
+two for a listing or a push, three for its fetch or a warm clone, and four for a cold clone.
 
 These are single runs of Git 2.39, on a machine of 32 cores with a load of 100 to 200. A clone's own work varies by more than a trip there, so its trips are rough.
 The bytes are counts. With `LINK=packets`, TCP's handshake and slow start count too.
@@ -72,5 +73,4 @@ On a busy machine, with three runs each, the fetch of a push took 420, 370, 358 
 
 - Entries that are encoded anew cross the link each time. So do packs with offsets, for gitoxide and a partial clone's pulls, and any pack under 120 KiB.
 - A shallow clone is cold again when trunk's snapshot is first made, and so is any pack that compaction copies.
-- If a repository is deleted and made again in the other object format, a token that opens both fails one command.
 - A cache that is killed keeps its files, but its clients must start again.

@@ -4,8 +4,10 @@
 
 **How it showed.** A topic that stood in for trunk was cloned with `blob:none`. Once `main` had been pushed and the topic deleted, the clone was told "not our ref" for its files.
 
-**Cause.** `lastsUpTo` takes any trunk's line for lasting, though a stand-in has no rule.
+**Cause.** `lastsUpTo` took any trunk's line for lasting, though a stand-in has no rule.
 
-**Still open.** No fix has been tried. Treat a stand-in as any other topic.
+**Fix.** A stand-in is a topic like any other, so its files are sent, and so are those that it borrows.
 
-**Test.** [The script](../../test/bugs/blobless-clone-loses-files-of-a-stand-in.sh).
+**Cost.** `blob:none` saves nothing in a repository whose trunk has an unusual name and no rule of its own.
+
+**Test.** `TestABloblessCloneIsSentTheFilesOfAStandIn`.

@@ -33,6 +33,9 @@ byte for byte, in Git 2.39 and 2.56. So each of these would only move the line.
 | Many addresses | one behind a NAT or a balancer | a CI job, on a new runner each time |
 | Requests that overlap | 300 agents that each push every twenty minutes | `xargs -P` |
 
-**How it ended.** [The guess is gone](../exact-listings.md). A caller is shown all its own refs, so Git refuses the lease itself. The fast-forward lands only for a credential that is declared as shared.
+**How it ended.** [The guess is gone](../exact-listings.md). A caller is shown all its own refs, so Git refuses the lease itself. In 0.5 the fast-forward landed only for a credential that is declared as shared.
+A model testing from outside then had two such clients win one lease, and an upgrade could declare a token unasked. So since 0.6 a zero old id only creates,
+unless the push gives `-o coppice.fast-forward`. The dot lets nodes of 0.5 take the option, so a fleet can set it before the upgrade. One that does not pays the refusals above.
+A shared name's `fetch --prune` still keeps only its latest 256 refs, which is what the flag means.
 
 **Test.** `lease-on-own-work.txtar`, `lease-among-many-own-branches.txtar`, and the fault rule `claimed`.

@@ -7,6 +7,6 @@ A model testing [the fix that caused it](deleted-topic-breaks-partial-clone.md) 
 
 **Fix.** A request with no haves, for trees and blobs alone, is sent no other blob of a shared line. Its client already does without that branch's trees.
 
-**Cost.** None.
+**Undone in 0.6,** since such a clone [could then lose those files](treeless-clone-loses-files-of-a-deleted-base.md). Protect a long-lived branch, and its files are left out again.
 
-**Test.** `TestATreelessCloneThatAsksForATreeIsSentNoFileOfASharedLine` in `internal/service/fetch`.
+**Test.** `TestATreelessCloneThatAsksForATreeIsSentNoFileOfAProtectedBranch` in `internal/service/fetch`.
