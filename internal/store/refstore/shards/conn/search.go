@@ -19,8 +19,8 @@ const (
 	// searchGap spaces the searches of one shard, and leaderGap those made while a follower answers.
 	searchGap = 20 * time.Millisecond
 	leaderGap = 250 * time.Millisecond
-	// searchCalls is what a search takes from the node's allowance.
-	searchCalls = 3
+	// A search takes from the node's allowance as much as its calls do, once for each nodesPerCost that may be searching too.
+	searchCalls, nodesPerCost, maxSearchCost = 3, 24, 15
 	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
 	// proto.Timeout. It is a circuit breaker: a request may ask a shard several times, and holds a permit meanwhile.
 	outageTimeout = 250 * time.Millisecond
@@ -95,7 +95,7 @@ func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) 
 //
 // A search costs each member more than the call did, and in a large cluster no two calls share one. So a member that
 // answers pings gets until timeouts.Failover, or every gateway would heap searches on whichever shard is busiest.
-// Its search then draws on the node's allowance. So does that for one which has just proved to lead, though its pings were late.
+// Its search then draws on the node's allowance. So does that for one which the last search has only just found, though its pings are late.
 func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 	for began := time.Now(); ctx.Err() == nil; {
 		alive, patience, pause := s.Pool.Calls.Alive(addr), timeouts.Stall, timeouts.Stall/4
@@ -110,9 +110,9 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 		unchecked := min(time.Since(s.searched), time.Since(began)+timeouts.Stall)
 		needless := unchecked < patience || s.ledWithin(timeouts.Stall) == s.target
-		isOnlyLate := alive || time.Since(s.vain) < timeouts.ShardDown && s.Pool.Hears(addr)
+		isOnlyLate := alive || time.Since(s.searched) < timeouts.ShardDown && s.Pool.Hears(addr)
 		if isOnlyLate && s.search == nil && !needless {
-			needless = !s.Pool.Allowance.Spend(searchCalls)
+			needless = !s.Pool.maySearch()
 		}
 		if needless && s.target != "" {
 			s.mu.Unlock()
@@ -127,6 +127,11 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 	}
 	return false
+}
+
+// maySearch is asked before a search that only lateness has prompted.
+func (p *Pool) maySearch() bool {
+	return p.Allowance.Spend(min(searchCalls*max(len(p.Catalog.State().Nodes)/nodesPerCost, 1), maxSearchCost))
 }
 
 // ledWithin returns the address of a member that has lately answered as the leader, or "". That one is merely busy, and to
@@ -161,8 +166,8 @@ func (s *Shard) SeekLeader() {
 	if s.search != nil || time.Since(s.searched) <= leaderGap {
 		return
 	}
-	isNews := s.target == "" || s.targetLeads && time.Since(s.vain) > timeouts.ShardDown
-	if isNews || s.Pool.Allowance.Spend(searchCalls) {
+	isNews := s.target == "" || s.targetLeads && time.Since(s.searched) > timeouts.ShardDown
+	if isNews || s.Pool.maySearch() {
 		s.startSearch()
 	}
 }
@@ -200,9 +205,6 @@ func (s *Shard) startSearch() <-chan struct{} {
 		defer s.mu.Unlock()
 		if busy := s.busyLeader(found); busy != "" {
 			found = finding{addr: busy, leads: true}
-		}
-		if found.err == nil && found.addr == s.target {
-			s.vain = time.Now()
 		}
 		s.target, s.targetLeads, s.why, s.searched = found.addr, found.leads, found.err, time.Now()
 		if found.err == nil {

@@ -62,8 +62,6 @@ type Shard struct {
 	// search is closed when the search for a target ends, and nil if there is none.
 	search   chan struct{}
 	searched time.Time
-	// vain is when a search last found the member that was the target already.
-	vain time.Time
 	// lost is when a search first failed, if the last one did, and why is that one's reason.
 	lost time.Time
 	why  error
