@@ -120,7 +120,7 @@ func (c *Client) Probe(addr string) {
 
 func (p *peer) probe(gap time.Duration) {
 	if claim(&p.health.heard, gap) {
-		p.connection(quickClass).ping()
+		p.connection(quickClass).pingAgain()
 	}
 }
 

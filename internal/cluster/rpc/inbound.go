@@ -90,7 +90,9 @@ func (in *inbound) start(call frame) bool {
 		began := uptime()
 		reply := in.server.run(ctx, call.method, call.body)
 		reply.id, reply.worked, reply.lag = call.id, uptime()-began, in.lag()
-		_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
+		if in.isAwaited(call.id) {
+			_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
+		}
 		in.server.recycle(call.method, reply.body)
 		cancel()
 		in.mu.Lock()
@@ -117,5 +119,13 @@ func (in *inbound) cancel(id uint64) {
 	defer in.mu.Unlock()
 	if cancel := in.cancels[id]; cancel != nil {
 		cancel()
+		delete(in.cancels, id)
 	}
+}
+
+// isAwaited is false once a call has been cancelled. A node that is behind has many such, and its link may be what is full.
+func (in *inbound) isAwaited(id uint64) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.cancels[id] != nil
 }

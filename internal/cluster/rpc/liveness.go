@@ -73,6 +73,14 @@ func (out *outbound) ping() {
 	}
 }
 
+// pingAgain sends no ping while its last is on its way. Every node probes a slow peer, whose link may be full already.
+func (out *outbound) pingAgain() {
+	if last := out.probed.Load(); out.connected() && (last == 0 || uptime()-time.Duration(last) >= timeouts.Probe) {
+		out.probed.Store(int64(uptime()))
+		out.ping()
+	}
+}
+
 // suspect reports whether the peer has been silent for longer than a live one is, and for at least patience.
 func (out *outbound) suspect(patience time.Duration) bool {
 	out.mu.Lock()

@@ -21,6 +21,9 @@ const (
 
 // outbound is the client's end of a connection, from when it is dialled.
 type outbound struct {
+	// probed is when pingAgain last pinged, or zero if that has been answered.
+	probed atomic.Int64
+
 	peer  *peer
 	class class
 	deadlines
@@ -175,6 +178,7 @@ func (out *outbound) receive() error {
 			call.done(outcome(out.peer.addr, f))
 		case f.kind == framePong:
 			out.peer.down.Store(false)
+			out.probed.Store(0)
 			call.sent = f.sent
 		case f.kind == framePost && local != nil:
 			local.receive(f, out.link)
