@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // Caller is who asks, and through which URL.
@@ -100,8 +101,21 @@ func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Interval
 	if (own.Crowded || own.Named.OthersCut && !forPush) && !c.Who.IsShared() {
 		v.tell(c, crowdedName)
 	}
-	own.Named, err = v.withFormerNames(ctx, c, names, own.Named)
-	return own, err
+	if own.Named, err = v.withFormerNames(ctx, c, names, own.Named); err != nil {
+		return own, err
+	}
+	return own, budget.CountListing(ctx, bytesOf(own))
+}
+
+// bytesOf is about the memory that a listing takes until it has been sent.
+func bytesOf(own owners.Listing) (bytes int) {
+	for _, tip := range own.Tips {
+		bytes += 2 * (nameBytes + len(tip.Ref))
+	}
+	for _, name := range own.Named.Names {
+		bytes += 2 * (nameBytes + len(name.Ref))
+	}
+	return bytes
 }
 
 // Visibility says what a caller's pushes are sure to have been shown.
