@@ -232,6 +232,25 @@ func TestAShardThatIsLateGetsNoMoreCallsAndIsSoonAsBefore(t *testing.T) {
 	}
 }
 
+func TestMembersThatWereSilentAndAreNowOnlyLateAreNotDown(t *testing.T) {
+	inFleet(t, 1, func(t *testing.T, f *fleet) {
+		c, thaw := f.gateways[0], time.Now().Add(3*time.Second)
+		f.isCut = func(_, to string) bool { return strings.HasPrefix(to, "shard1/") && time.Now().Before(thaw) }
+		f.delay.Store(int64(timeouts.Search + time.Second))
+		query := refstore.Query{Key: f.key(), Partial: true}
+		c.Read(t.Context(), query)
+		time.Sleep(time.Until(thaw))
+		for range 3 {
+			if err := c.Read(t.Context(), query)[0].Err; err != nil && !errors.Is(err, admit.ErrOverloaded) {
+				t.Errorf("%v after the pause, the shard passed for one that is down: %v", time.Since(thaw), err)
+			}
+		}
+		if err := c.Read(t.Context(), query)[0].Err; err != nil {
+			t.Errorf("its leader was never found: %v", err)
+		}
+	})
+}
+
 func TestAGatewayGoesRoundRelaysThatAnswerButCannotReachTheShard(t *testing.T) {
 	inFleet(t, 80, func(t *testing.T, f *fleet) {
 		const reader = "gateway40"

@@ -39,7 +39,7 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 		s.wanted = time.Now()
 		search := s.startSearch()
 		s.mu.Unlock()
-		if isOutage && time.Since(began) >= outageTimeout || deadline.Passed() && s.Unreachable() {
+		if isDue := isOutage && time.Since(began) >= outageTimeout || deadline.Passed(); isDue && s.Unreachable() {
 			deadline.Failed()
 			break
 		}
@@ -217,13 +217,26 @@ func (s *Shard) startSearch() <-chan struct{} {
 		s.search = nil
 		// While calls are failing early, the searches go on without a gap, so that none misses the shard's return.
 		if found.err == nil || time.Since(s.wanted) > timeouts.ShardCall {
-			s.failing = time.Time{}
+			s.failing, s.leaderless = time.Time{}, time.Time{}
 		} else {
-			s.failing = cmp.Or(s.failing, began)
+			s.noteFailure(found, began)
 			s.startSearch()
 		}
 	})
 	return s.search
+}
+
+// noteFailure takes a search that found no one. Members that were silent, and are now only late, have not been leaderless.
+func (s *Shard) noteFailure(found finding, began time.Time) {
+	switch {
+	case !found.refused || !s.answersPings():
+		s.leaderless = time.Time{}
+	case s.failing.IsZero():
+		s.leaderless = began
+	default:
+		s.leaderless = cmp.Or(s.leaderless, time.Now())
+	}
+	s.failing = cmp.Or(s.failing, began)
 }
 
 // busyLeader returns the address of a leader that a search has passed over only because its answer was late, or "". s.mu is held.
@@ -244,6 +257,8 @@ type finding struct {
 	addr  string
 	leads bool
 	err   error
+	// refused says that the error is not merely that time ran out.
+	refused bool
 }
 
 func (f finding) kind() string {
@@ -256,11 +271,27 @@ func (f finding) kind() string {
 	return "follower"
 }
 
+// graceAfter is how long a leader has to answer once a follower has. Where all are late, its answer may be as late again.
+func (s *Shard) graceAfter(took time.Duration, pending []string) time.Duration {
+	if took > timeouts.Quorum && !slices.ContainsFunc(pending, func(addr string) bool { return !s.Pool.Hears(addr) }) {
+		return took
+	}
+	return timeouts.LeaderGrace
+}
+
+// patienceForProbes waits for members that answer pings. To ask them again would only put the probes at the back of their queues.
+func (s *Shard) patienceForProbes() time.Duration {
+	if s.answersPings() {
+		return s.Patience()
+	}
+	return timeouts.Search
+}
+
 // probe sends an empty read to every member. One that answers has just reached a quorum, and during
 // an election the answers come the moment that it ends. A follower is chosen when this node cannot
 // reach the leader and the follower can. A member that answers pings may be a busy leader, and is waited for.
 func (s *Shard) probe() finding {
-	ctx, cancel := timeouts.WithStretched(context.Background(), timeouts.Search)
+	ctx, cancel := timeouts.WithLimit(context.Background(), timeouts.Search, s.patienceForProbes)
 	defer cancel()
 	state := s.Pool.Catalog.State()
 	var pending []string
@@ -270,10 +301,11 @@ func (s *Shard) probe() finding {
 		pending = append(pending, addr)
 		go func() {
 			leads, err := s.Send(ctx, addr, proto.MethodRead, proto.EncodeQueries(nil), proto.Ignored)
-			if err != nil && ctx.Err() == nil {
+			refused := err != nil && ctx.Err() == nil
+			if refused {
 				s.drop(addr, err)
 			}
-			findings <- finding{addr, leads, err}
+			findings <- finding{addr, leads, err, refused}
 		}()
 	}
 
@@ -287,10 +319,10 @@ func (s *Shard) probe() finding {
 			case f.err == nil && f.leads:
 				return f
 			case f.err == nil && best.err != nil:
-				best, limit = f, time.After(timeouts.LeaderGrace)
+				best, limit = f, time.After(s.graceAfter(time.Since(began), pending))
 			case best.err != nil:
 				// A member that is silent must not keep the others from being asked again.
-				best.err = f.err
+				best.err, best.refused = f.err, best.refused || f.refused
 				if limit == nil && errors.Is(f.err, proto.ErrNotNow) {
 					limit = time.After(timeouts.Stretched(timeouts.Quorum) / 2)
 				}

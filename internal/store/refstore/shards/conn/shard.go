@@ -67,6 +67,8 @@ type Shard struct {
 	why  error
 	// failing is when an unbroken run of failed searches began, and wanted is when a call last waited for one.
 	failing, wanted time.Time
+	// leaderless is since when, in that run, the members have answered pings and refused probes.
+	leaderless time.Time
 }
 
 // A Sighting says that a shard had reached a place by some time.

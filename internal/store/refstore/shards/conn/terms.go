@@ -51,6 +51,8 @@ func (p *Pool) callForTerms(addr string, waiters []termsWaiter, done func()) {
 		var reply proto.TermsReply
 		if err != nil || message.Decode(encoded, reply.Fields) != nil {
 			reply = nil
+		} else {
+			p.Allowance.Earn()
 		}
 		done()
 		for _, waiter := range waiters {

@@ -21,26 +21,26 @@ import (
 //
 // Lateness alone never makes it down. All that callers do without a shard costs the others more than asking it would have.
 
-// Down reports whether most of a shard's members are dead or long silent, or none has been able to answer for a while.
+// Down reports whether most of a shard's members are dead or long silent, or have for a while said that they cannot answer.
 func (p *Pool) Down(id cluster.ShardID) bool {
 	s := p.Shard(id)
 	lives := s.answersPings()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.wanted = time.Now()
-	return !lives || !s.failing.IsZero() && time.Since(s.failing) > timeouts.Stretched(timeouts.ShardDown)
+	return !lives || !s.leaderless.IsZero() && time.Since(s.leaderless) > timeouts.Stretched(timeouts.ShardDown)
 }
 
 // Unreachable reports whether a shard is not worth waiting for. Searches keep failing, and either most of its members are dead or
-// long silent, or the failures have lasted as long as a call may wait. On slow machines one search can fail, and pings be late.
+// long silent, or they have refused for as long as a call may wait. On slow machines one search can fail, and pings be late.
 func (s *Shard) Unreachable() bool {
 	s.mu.Lock()
-	failing := s.failing
+	failing, leaderless := s.failing, s.leaderless
 	if !failing.IsZero() {
 		s.wanted = time.Now()
 	}
 	s.mu.Unlock()
-	return !failing.IsZero() && (!s.answersPings() || time.Since(failing) > s.Patience())
+	return !failing.IsZero() && (!s.answersPings() || !leaderless.IsZero() && time.Since(leaderless) > s.Patience())
 }
 
 // answersPings is false once most of the shard's members are dead or long silent.
