@@ -1,6 +1,6 @@
 # A thousand gateways swamp trunk's shard
 
-**Found by** `coppice bench`, at two thirds of the target, through [1,000 nodes on 494 machines](../scaling-out.md#on-1000-machines) of two cores. It is open, and no test shows it.
+**Found by** `coppice bench`, at two thirds of the target, through [1,000 nodes on 494 machines](../scaling-out.md#on-1000-machines) of two cores. It is mended in part, and has not been run at that size again.
 
 **How it showed.** From the first seconds, 70% of pushes and 94% of fetches failed, most as "part of the cluster cannot be reached". The median machine was 71% idle, and those of trunk's three members 1 to 3%.
 In 97 advertisements a pusher's own branch was at the id of all `f`, as for a shard that is down, though every node ran. We take it that those branches were on trunk's shard. Such a push changes nothing.
@@ -16,4 +16,8 @@ A listing that cannot be refreshed through its aggregator falls back in the same
 
 **What avoids it.** Send clients to at most about 200 nodes. The same cluster then carried the whole target.
 
-**What we would try.** A gateway whose relays are alive should wait for them, and ask the shard only if they are dead. That needs a test in which a relay can answer pings but not reach the shard, and another run at this size.
+**What was done.** [Gateways wait for relays and aggregators that are late](../lateness.md), and only silence or a want of a leader makes a shard down. `TestAShardThatIsLateGetsNoMoreCallsAndIsSoonAsBefore` shows that on a simulated clock.
+
+**What is left.** We paused trunk's members for 3 s, under 120 gateways, on links with a fifth to spare. In 0.5, requests still took 6 s twenty seconds later, and dozens showed a ref as unreadable. Now no request that began a second
+after the pause did, and in five runs all was as before within 9 s. But 1 to 15 of those requests failed in each. Further changes to searches and pings followed, which were run only on a machine so starved that the links were set
+40% narrower. There the shard took 18 s or more to recover. So the limit of 200 gateways stays until a run on a quiet machine shows better.

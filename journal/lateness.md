@@ -1,0 +1,55 @@
+# Lateness makes no work
+
+**The problem.** On 24 machines the whole target ran for three minutes, and then collapsed, and half the load did not end that. Admission shed almost nothing, since a listing gave up its permit just before
+its longest wait. A late call also went round its relay, aggregator or leader, so a late shard got more calls. [The design page](../docs/design/admission.md) has what was built.
+
+## Where the window is
+
+| Option | Outcome |
+|---|---|
+| Only keep the permit | In a trial, 400 of 600 listings a second succeeded where none had. But one slow home then takes every permit, and refusals fall inside a 200, which Git does not retry. |
+| A window around each call, in the shard's connection | Not built. A request would wait there with the node's permit, so one shard could still take them all. Shared reads belong to no one request. |
+| A place in the window of every shard that is needed | Not built. A request would hold a healthy shard's place while it waited for a slow one's. |
+| **One place, in the window of the latest shard that is needed** | Chosen. Lateness is the age of the node's oldest unanswered call. While none is over 100 ms, nothing is foreseen, and a request takes its ref's window. |
+
+On the simulated clock, with 160 fetches a second and a home that merges 40 of its 80, it served 40 a second, and shed the rest at their first request. The other home's users never waited, and all was as before within 3 s.
+
+## Second attempts
+
+Each node has one budget: 30 at once, one more each second, and one for ten answers. To go round a peer that is silent, slower than the others, or has failed, is free.
+
+| Place | Now |
+|---|---|
+| Relays, aggregators | They are waited for, and say whether the shard is late or out of their reach. A second relay is from the budget. |
+| Searches for a leader, polls of terms, hedged reads and writes of packs, a fetch that leaves its leader | From the budget. |
+| A full leader | It queues work by credential, and has the gateway wait. |
+| Spares for names and notices, tables for rows | Not for a shard that is only late. |
+| A small repository's listing | It leaves out only shards that are down. A late aggregator causes no scan. |
+| Reads, merges and queries of labels | Dropped once their callers have left. A bundle is kept as its listing is answered. |
+| **Unchanged** | Resending after `Busy`, `checkSideloads`, a fetch's dearer searches, a push's eight attempts, `Void`, the relay of packs, partial queries of labels and roots, and stretched timeouts. |
+
+## Figures
+
+`NODES=12 CORES=0-11 TIMES=2 BASE=70 SECONDS_EACH=30 scripts/bench overload`, with one generator, and a core for each node. `bystander` ran beside it, on three more. Each cell has three runs, taken in turn, on a quiet machine.
+
+| At twice the peak, for 30 s | 0.5 | With windows and the budget | Aim |
+|---|---|---|---|
+| The peak, commands a second | 6,300, 6,829, 7,232 | 7,203, 6,728, 7,441 | |
+| % of it that succeeds | 108, 108, 107 | 104, 115, 102 | 90 |
+| p99 of pushes, ms | 1,100, 724, 1,111 | 832, 841, 792 | 1,000 |
+| p99 of fetches, ms | 1,264, 816, 1,396 | **1,006, 1,016,** 929 | 1,000 |
+| Misses that were no 429, of about 200,000 (not traced) | 912, 1,628, 11,200 | **2,965,** 0, **4,070** | 0 |
+| Outcome unknown | 0 | 0 | 0 |
+| p99 of pushes 3 s later, at 70%, ms | 268, 302, 333 | **710, 761, 445** | as before |
+| A bystander's p99, ms: alone | 49, 47, 30 | 26, 27, 29 | |
+| Beside a herd | 350, 238, 245 | **205, 273, 273** | 3 times |
+| Beside racers | 99, 57, 61 | **143, 121, 63** | 1.5 times |
+
+So this run does not show the collapse in 0.5: the gate sheds all of it, since the cores fill before any shard does. The change does not help a bystander here, and the recovery is slower. We do not know why.
+Three minutes, 24 machines, and racers who own 10,000 branches (`BESIDE=owners`, whose set-up outlasted our runs) have not been measured.
+
+## Wrong guesses
+
+- That relays and aggregators were all of it. With those mended, most calls after a pause were searches: each of 120 gateways had ten in hand. A search now costs more in a larger cluster.
+- That a search which finds no one shows an outage. On a full link probes time out, and followers refuse since their leader is late. Only silence, or a refusal by the leader too, now counts.
+- That pings are free. Every node pinged a slow peer again and again before any answer, and that peer replied to calls that had been cancelled.
