@@ -187,6 +187,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 ## Overload and attacks
 
 - [admission](admission.md): Admission under overload, and when many clients contend for trunk.
+- [lateness](lateness.md): Windows for late shards, and one budget for second attempts.
 - [the-gate](the-gate.md): Pacing handshakes and requests by the cores, and telling a burst from an overload.
 - [narrowing-permits](narrowing-permits.md): Permits that narrow while requests are slow.
 - [stretching-timeouts](stretching-timeouts.md): Why a slow cluster is not taken for a dead one.

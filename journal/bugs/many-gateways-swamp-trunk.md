@@ -19,5 +19,5 @@ A listing that cannot be refreshed through its aggregator falls back in the same
 **What was done.** [Gateways wait for relays and aggregators that are late](../lateness.md), and only silence or a want of a leader makes a shard down. `TestAShardThatIsLateGetsNoMoreCallsAndIsSoonAsBefore` shows that on a simulated clock.
 
 **What is left.** We paused trunk's members for 3 s, under 120 gateways, on links with a fifth to spare. In 0.5, requests still took 6 s twenty seconds later, and dozens showed a ref as unreadable. Now no request that began a second
-after the pause did, and in five runs all was as before within 9 s. But 1 to 15 of those requests failed in each. Further changes to searches and pings followed, which were run only on a machine so starved that the links were set
+after the pause did, and in four runs all was as before within 9 s. But 1 to 15 of those requests failed in each. Further changes to searches and pings followed, which were run only on a machine so starved that the links were set
 40% narrower. There the shard took 18 s or more to recover. So the limit of 200 gateways stays until a run on a quiet machine shows better.
