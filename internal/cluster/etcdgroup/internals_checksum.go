@@ -64,6 +64,7 @@ type checkedStore struct {
 	mvcc.WatchableKV
 	// index is the field in which that keeps its own.
 	index *storeIndex
+	pace  *pacer
 	// database is nil during a restore, which cannot end while a transaction is open.
 	database atomic.Pointer[checkedBackend]
 	// damaged is raised by a read that meets a damaged row.
@@ -73,7 +74,10 @@ type checkedStore struct {
 // Restore implements mvcc.KV. The database has been inspected, so a damaged row is one that has been replaced, or
 // else an only voter's. This member drops its history, rather than keep that for a reader to meet.
 func (s *checkedStore) Restore(database backend.Backend) error {
-	checked := &checkedBackend{Backend: database, damaged: s.damaged}
+	if s.pace == nil {
+		s.pace = pacerOf(s.WatchableKV)
+	}
+	checked := &checkedBackend{Backend: database, damaged: s.damaged, index: indexAdapter{pace: s.pace, usedBytes: database.SizeInUse}}
 	if err := checked.scan(); err != nil {
 		return err
 	}

@@ -58,6 +58,9 @@ type indexAdapter struct {
 	uncalled
 	// dropped has, in order, the changes that the compaction under way is yet to delete from the database.
 	dropped []keyState
+	pace    *pacer
+	// usedBytes is the size of the database.
+	usedBytes func() int64
 }
 
 func (s keyState) at() mvcc.Revision { return mvcc.Revision{Main: s.revision, Sub: s.number} }
@@ -146,7 +149,8 @@ func (x *indexAdapter) Tombstone(key []byte, at mvcc.Revision) error {
 
 // Compact names nothing to keep, since the compaction is shown only nextDropped. etcd would read every row of the database.
 func (x *indexAdapter) Compact(revision int64) map[mvcc.Revision]struct{} {
-	x.dropped = x.compact(revision)
+	x.pace.begin(x.usedBytes())
+	x.dropped = x.compact(revision, x.pace.passed)
 	slices.SortFunc(x.dropped, func(a, b keyState) int {
 		return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.number, b.number))
 	})
@@ -166,5 +170,6 @@ func (x *indexAdapter) nextDropped(limit int) (places [][]byte) {
 	if x.dropped = x.dropped[len(places):]; len(x.dropped) == 0 {
 		x.dropped = nil
 	}
+	x.pace.spread(len(x.dropped) / limit)
 	return places
 }

@@ -127,7 +127,7 @@ func TestADeletedKeyStaysAbsentWhileItIsCompacted(t *testing.T) {
 	}
 	var compacting sync.WaitGroup
 	defer compacting.Wait()
-	compacting.Go(func() { index.compact(last + 1) })
+	compacting.Go(func() { index.compact(last+1, func(int) {}) })
 	for remains := true; remains; _, remains = index.find([]byte("key"), last-1) {
 		if s, found := index.find([]byte("key"), last+1); found {
 			t.Fatalf("it has its value of revision %d again", s.revision)

@@ -130,20 +130,22 @@ func (x *keyIndex) walk(first, end []byte, revision int64, yield func(name []byt
 }
 
 // compact drops the changes that no read at a revision or later can see, and returns them. It keeps the deletions of that
-// revision itself, since a member that starts takes its revision from its last change.
-func (x *keyIndex) compact(revision int64) (dropped []keyState) {
+// revision itself, since a member that starts takes its revision from its last change. It tells passed of the rows that it has
+// dealt with, which may rest.
+func (x *keyIndex) compact(revision int64, passed func(rows int)) (dropped []keyState) {
 	// A key's oldest row goes first, or a read between two removals could find a value that a deletion had hidden.
-	for _, row := range slices.Backward(x.unseen(revision)) {
+	for _, row := range slices.Backward(x.unseen(revision, passed)) {
 		x.mu.Lock()
 		x.rows.Remove(row)
 		x.mu.Unlock()
 		_, s := parseRow(row)
 		dropped = append(dropped, s)
+		passed(1)
 	}
 	return dropped
 }
 
-func (x *keyIndex) unseen(revision int64) (found [][]byte) {
+func (x *keyIndex) unseen(revision int64, passed func(rows int)) (found [][]byte) {
 	var settled []byte
 	for next := []byte{}; next != nil; {
 		x.mu.RLock()
@@ -164,6 +166,7 @@ func (x *keyIndex) unseen(revision int64) (found [][]byte) {
 			}
 		}
 		x.mu.RUnlock()
+		passed(compactedRows)
 	}
 	return found
 }

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/wait"
@@ -19,9 +20,11 @@ import (
 const (
 	upkeepInterval = 5 * time.Second
 
-	// A compaction reads every key. So it waits for the database to grow by a third, within these bounds.
+	// Each shard has its turn to compact once in minCompactInterval. A compaction reads every key, so it lets its turns pass
+	// until the database has grown by one part in compactedGrowth, or for maxCompactInterval.
 	minCompactInterval = time.Minute
 	maxCompactInterval = 15 * time.Minute
+	compactedGrowth    = 32
 	// maxHistory is how long a scan may hold compaction back (I7).
 	maxHistory = 30 * time.Minute
 
@@ -33,7 +36,7 @@ const (
 
 // keepUp looks after etcd. Clocks only pace it: acting early or twice costs time, or an error.
 func (r *replica) keepUp(ctx context.Context) {
-	var past history
+	past := history{phase: phaseOf(r.id)}
 	var defragLock defragWatch
 	defer forgetGauges(r.id)
 	for wait.For(ctx, upkeepInterval) {
@@ -67,6 +70,10 @@ func (r *replica) keepUp(ctx context.Context) {
 
 // history remembers when the shard was at which revision.
 type history struct {
+	// phase is when in each minute the shard has its turn. isTurn is set if that came between the last two samples.
+	phase  time.Duration
+	isTurn bool
+
 	samples   []sample
 	compacted sample
 	// used is the database's bytes in use, and leastUsed the fewest since the last compaction.
@@ -78,7 +85,16 @@ type sample struct {
 	rev int64
 }
 
+// phaseOf staggers the shards, which all grow alike, and would otherwise compact together. Steps of the golden ratio keep any
+// few ids in a row far apart. It goes by the time of day, so a new leader keeps the turns of the old one.
+func phaseOf(id cluster.ShardID) time.Duration {
+	_, part := math.Modf(float64(id) * math.Phi)
+	return time.Duration(part * float64(minCompactInterval))
+}
+
 func (h *history) note(now time.Time, rev, used int64) {
+	lastTurn := now.Add(-h.phase).Truncate(minCompactInterval).Add(h.phase)
+	h.isTurn = len(h.samples) > 0 && h.samples[len(h.samples)-1].at.Before(lastTurn)
 	h.samples = append(h.samples, sample{now, rev})
 	h.used, h.leastUsed = used, min(h.leastUsed, used)
 	for now.Sub(h.samples[0].at) > maxHistory {
@@ -88,9 +104,9 @@ func (h *history) note(now time.Time, rev, used int64) {
 
 // due returns the revision to compact to now, or zero. It keeps pinned, unless that is too old.
 func (h *history) due(now time.Time, pinned int64) int64 {
-	rested, grown := now.Sub(h.compacted.at), h.used > h.leastUsed/3*4
+	rested, grown := now.Sub(h.compacted.at), h.used > h.leastUsed+h.leastUsed/compactedGrowth
 	isDue := rested >= maxCompactInterval || grown
-	if rested < minCompactInterval || !isDue {
+	if !h.isTurn || !isDue {
 		return 0
 	}
 	var rev int64

@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/git/object"
@@ -44,6 +45,33 @@ func TestCompactionKeepsHistoryAndCostsInProportionToChurn(t *testing.T) {
 			if compacted > 0 && kept < proto.History || kept > c.mostKept || unpinned || compactions > c.most {
 				t.Fatalf("%s: the shard at %d is compacted to %d, after %d compactions", name, rev, compacted, compactions)
 			}
+		}
+	}
+}
+
+func TestBusyShardsCompactEveryMinuteAndInTurn(t *testing.T) {
+	const shards = 24
+	// at has the shards that compact in each second. All grow alike, and each has a new leader after ten minutes.
+	at := map[int64][]cluster.ShardID{}
+	for id := cluster.ShardID(1); id <= shards; id++ {
+		past, compacted := history{phase: phaseOf(id)}, int64(0)
+		for rev := int64(5); rev < 1200; rev += 5 {
+			if rev == 600 {
+				past.compacted, past.leastUsed = sample{}, 0
+			}
+			now := time.Unix(1e9+rev, 0)
+			past.note(now, rev, 1000+rev-compacted)
+			if due := past.due(now, math.MaxInt64); due > 0 {
+				compacted, at[rev] = due, append(at[rev], id)
+			}
+			if kept := time.Duration(rev-compacted) * time.Second; kept > proto.History+minCompactInterval+upkeepInterval {
+				t.Fatalf("shard %d keeps %v", id, kept)
+			}
+		}
+	}
+	for second, ids := range at {
+		if len(ids) > shards/6 || len(ids) > 1 && ids[1]-ids[0] < 3 {
+			t.Fatalf("at %d s the shards %v compact together", second, ids)
 		}
 	}
 }
