@@ -1,21 +1,62 @@
 package pebbledb
 
 import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"coppice.dev/coppice/internal/store/packstore/segments"
 	"coppice.dev/coppice/internal/support/space"
 )
 
-// tableRetryPause holds up the failure of a table that has no room, since Pebble logs it and tries again at once.
+// tableRetryPause holds up each failure to write a table, since Pebble logs it and tries again at once.
 const tableRetryPause = time.Second
 
-// pebbleFS fits Pebble to a disk that may be full. Pebble ends the process if it cannot write its log or its manifest, so
+// IsDamage reports whether an error of Pebble's means that a file or its folder is spoilt or gone. A want of room, memory or
+// descriptors is no damage: it can strike every node at once, and each would drop sound files.
+func IsDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || segments.BadFile(err)
+}
+
+func isTable(name string) bool { return filepath.Ext(name) == ".sst" }
+
+// pebbleFS fits Pebble to a disk that may be full or failing. Pebble ends the process if it cannot write its log or its manifest, so
 // those writes wait for room.
 type pebbleFS struct{ vfs.FS }
+
+// Open wraps tables alone. The end of a log or of a manifest is no damage.
+func (fs pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	switch {
+	case !isTable(name):
+		return file, err
+	case err != nil:
+		return nil, markCorruption(err)
+	}
+	return tableFile{file}, nil
+}
+
+// markCorruption has Pebble tell its listener of a table that cannot be read, or is cut short. By itself it tells only of bad checksums.
+func markCorruption(err error) error {
+	if segments.BadFile(err) || errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())
+	}
+	return err
+}
+
+type tableFile struct{ vfs.File }
+
+func (f tableFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	return n, markCorruption(err)
+}
 
 func (fs pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return openForPebble(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
@@ -35,14 +76,18 @@ func openForPebble(name string, open func() (vfs.File, error)) (vfs.File, error)
 
 // writeForPebble lets a table fail. Pebble then removes it and tries again, whereas one that waited would keep the last of the room.
 func writeForPebble[T any](name string, write func() (T, error)) (T, error) {
-	if filepath.Ext(name) == ".sst" {
+	if isTable(name) {
 		result, err := write()
-		if space.RanOut(err) {
-			time.Sleep(tableRetryPause)
-		}
-		return result, err
+		return result, holdUp(name, err)
 	}
 	return space.Await(func(err error) { slog.Error("the disk is full, so a store waits for room", "error", err) }, write)
+}
+
+func holdUp(name string, err error) error {
+	if err != nil && isTable(name) {
+		time.Sleep(tableRetryPause)
+	}
+	return err
 }
 
 type pebbleFile struct {
@@ -58,6 +103,9 @@ func (f pebbleFile) Write(p []byte) (int, error) {
 		return written, err
 	})
 }
+
+func (f pebbleFile) Sync() error     { return holdUp(f.name, f.File.Sync()) }
+func (f pebbleFile) SyncData() error { return holdUp(f.name, f.File.SyncData()) }
 
 // Preallocate has a file take room only as it is written. Pebble would allocate 9 MiB for each log that it begins, and it
 // begins several after a start, which on a full disk would take the room that the node's members need.

@@ -1,13 +1,15 @@
-// Package pebbledb has what every Pebble database of a node shares: its format, its log, and how it meets a full disk.
+// Package pebbledb has what every Pebble database of a node shares: its format, its log, and how it meets a full or failing disk.
 package pebbledb
 
 import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
 // Options returns those to begin with. Pebble ends the process at a damaged block unless they are given a listener for that.
@@ -15,24 +17,29 @@ func Options() *pebble.Options {
 	return &pebble.Options{
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		FS:                    pebbleFS{vfs.Default},
-		Logger:                pebbleLog{},
+		Logger:                pebbleLog{rate.NewLimiter(rate.Every(time.Second), errorsAtOnce)},
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 1000,
 	}
 }
 
-type pebbleLog struct{}
+// After errorsAtOnce, a database logs one error a second. Pebble repeats a failed compaction without a pause.
+const errorsAtOnce = 10
+
+type pebbleLog struct{ errors *rate.Limiter }
 
 func (pebbleLog) Infof(format string, args ...any) {
 	slog.Debug("pebble: " + fmt.Sprintf(format, args...))
 }
 
-func (pebbleLog) Errorf(format string, args ...any) {
-	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+func (l pebbleLog) Errorf(format string, args ...any) {
+	if l.errors.Allow() {
+		slog.Error("pebble: " + fmt.Sprintf(format, args...))
+	}
 }
 
 // Fatalf is called when an fsync fails, or a write that had room. Nothing can be promised about the disk after that.
-func (l pebbleLog) Fatalf(format string, args ...any) {
-	l.Errorf(format, args...)
+func (pebbleLog) Fatalf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
 	os.Exit(1)
 }

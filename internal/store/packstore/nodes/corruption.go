@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// noteCorruption is told by Pebble of each read of a table that fails its checksums.
+// noteCorruption is told by Pebble of each table that cannot be read, or fails its checksums.
 func (d *Disk) noteCorruption(info pebble.DataCorruptionInfo) {
 	if !strings.HasSuffix(info.Path, ".sst") {
 		return

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"coppice.dev/coppice/internal/store/pebbledb"
 )
 
 // version numbers all that a Disk's folder holds.
@@ -75,8 +77,8 @@ func (d *Disk) openPebble() error {
 		var err error
 		d.db, err = pebble.Open(d.path(pebbleDir), d.pebbleOptions())
 		// What the system refuses, such as for want of space or permission, an operator can mend.
-		errno, refused := errors.AsType[syscall.Errno](err)
-		return err != nil && (!refused || errno == syscall.ENOENT), err
+		_, refused := errors.AsType[syscall.Errno](err)
+		return err != nil && (!refused || pebbledb.IsDamage(err)), err
 	}
 	if again, err := damaged(); !again {
 		return err

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -44,6 +46,8 @@ const (
 	// savePatience is how long a member that stops waits for its disk.
 	savePatience = time.Second
 	openPause    = 20 * time.Millisecond
+	// Each rebuild scans the whole shard. So on a disk that goes on failing, those after rebuildsAtOnce are rebuildEvery apart.
+	rebuildsAtOnce, rebuildEvery = 5, time.Minute
 )
 
 // A step takes in derivedKeys of a scan, or about derivedBytes (I7).
@@ -83,6 +87,7 @@ func (r *replica) setBuilt(built bool) {
 // keepTables runs until ctx ends. It begins again with empty tables whenever it cannot use those that it has.
 func (r *replica) keepTables(ctx context.Context) {
 	ctx = background.Duty(ctx)
+	rebuilds := rate.NewLimiter(rate.Every(rebuildEvery), rebuildsAtOnce)
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		r.setBuilt(false)
 		if r.withFreshSnapshot(ctx, brief, func(snapshot) error { return nil }) != nil { // Only then can it judge their cursor.
@@ -95,7 +100,7 @@ func (r *replica) keepTables(ctx context.Context) {
 			err = os.RemoveAll(r.derived.dir)
 		}
 		background.NoteOf(ctx, "tables", fmt.Sprint("shard ", r.id), err)
-		pause = tablesInterval / 4
+		pause = max(tablesInterval/4, rebuilds.Reserve().Delay())
 	}
 }
 
@@ -116,6 +121,7 @@ func (r *replica) runTables(ctx context.Context) error {
 	reader.Go(func() { r.readLines(reading, db) })
 	defer reader.Wait()
 	defer stopReading()
+	var saving <-chan struct{}
 	for saved := time.Now(); ctx.Err() == nil; wait.For(ctx, tablesInterval) {
 		var oldest uint64
 		var at tables.Cursor
@@ -135,9 +141,13 @@ func (r *replica) runTables(ctx context.Context) error {
 		if oldest <= at.Step {
 			r.derived.wakeUp()
 		}
-		if time.Since(saved) > saveInterval {
-			saved = time.Now()
-			db.Save()
+		select {
+		case <-saving:
+			saving = nil
+		default:
+		}
+		if saving == nil && time.Since(saved) > saveInterval { // Each takes a memtable until it ends, and there are few.
+			saved, saving = time.Now(), db.Save()
 		}
 	}
 	select {

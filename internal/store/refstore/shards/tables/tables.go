@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -113,7 +112,11 @@ func Open(dir string, schema Schema) (_ *DB, err error) {
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(pebble.DataCorruptionInfo) { db.Distrust() },
-		FlushEnd:       func(flush pebble.FlushInfo) { db.full.Store(space.RanOut(flush.Err)) },
+		CompactionEnd:  func(compaction pebble.CompactionInfo) { db.note(compaction.Err) },
+		FlushEnd: func(flush pebble.FlushInfo) {
+			db.full.Store(space.RanOut(flush.Err))
+			db.note(flush.Err)
+		},
 	}
 	if db.pebble, err = pebble.Open(dir, o); err != nil {
 		return nil, err
@@ -140,17 +143,21 @@ func (db *DB) Close() error { return db.pebble.Close() }
 // Distrust marks the tables as damaged. Every later use fails.
 func (db *DB) Distrust() { db.damaged.Store(true) }
 
-// IsDamaged reports whether a read has found that, or anyone has called Distrust.
+// IsDamaged reports whether a read or a write has found that, or anyone has called Distrust.
 func (db *DB) IsDamaged() bool { return db.damaged.Load() }
 
 // IsFull reports whether the last flush found no room. Work that can wait must.
 func (db *DB) IsFull() bool { return db.full.Load() }
 
-// check ends every read and precedes every write, so that nothing is made of a damaged table.
-func (db *DB) check(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+func (db *DB) note(err error) {
+	if pebbledb.IsDamage(err) {
 		db.Distrust()
 	}
+}
+
+// check ends every read and precedes every write, so that nothing is made of a damaged table.
+func (db *DB) check(err error) error {
+	db.note(err)
 	if db.IsDamaged() {
 		return errors.Join(ErrDamaged, err)
 	}

@@ -1,8 +1,11 @@
 package tables
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -49,5 +52,23 @@ func TestAnUpdateOpensEachFileOnceHoweverManyEntriesItHas(t *testing.T) {
 	}
 	if err := view.Close(); err != nil || len(counts) != 1 || counts[99] != entries {
 		t.Errorf("the owners have %v refs: %v", counts, err)
+	}
+}
+
+func TestTablesWhoseFolderIsLostAreDamaged(t *testing.T) {
+	dir := t.TempDir()
+	db, err := Open(dir, Schema{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if err := errors.Join(os.RemoveAll(dir), db.Update(nil, Cursor{Rev: 1})); err != nil {
+		t.Fatal(err)
+	}
+	db.Save()
+	for began := time.Now(); !db.IsDamaged(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("they cannot be saved, and are still trusted")
+		}
 	}
 }
