@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"coppice.dev/coppice/internal/support/redial"
 	"coppice.dev/coppice/internal/support/trace"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -32,6 +33,7 @@ type Client struct {
 
 	creds  *Credentials
 	config *tls.Config
+	dialer redial.Dialer
 	self   string
 	local  *Server
 	// localInFlight is the cost of the asynchronous calls that this node is running for itself.
@@ -70,6 +72,7 @@ type Client struct {
 func NewClient(creds *Credentials, self string, local *Server) *Client {
 	c := &Client{creds: creds, config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
 	c.handshakeTimeout, c.repeating = handshakeTimeout, make(chan struct{}, maxRepeatedHandshakes)
+	c.dialer.Timeout = dialTimeout
 	c.redials = rate.NewLimiter(redialsPerSecond, redialBurst)
 	c.open, c.shut = context.WithCancel(context.Background())
 	c.superseded, c.supersede = context.WithCancel(context.Background())

@@ -27,6 +27,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/redial"
 )
 
 const (
@@ -112,12 +113,13 @@ func Open(ctx context.Context, a Address) (*Store, error) {
 }
 
 func openWith(ctx context.Context, a Address, patience time.Duration, dialing func(*net.Dialer)) (*Store, error) {
-	transport := awshttp.NewBuildableClient().
-		WithDialerOptions(dialing).
-		WithTransportOptions(func(t *http.Transport) {
-			t.ResponseHeaderTimeout, t.DisableCompression = patience, true
-			t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
-		})
+	transport := awshttp.NewBuildableClient().WithDialerOptions(dialing)
+	dialer := &redial.Dialer{Dialer: *transport.GetDialer()}
+	transport = transport.WithTransportOptions(func(t *http.Transport) {
+		t.DialContext = dialer.DialContext
+		t.ResponseHeaderTimeout, t.DisableCompression = patience, true
+		t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
+	})
 	settings, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(transport))
 	if err != nil {
 		return nil, fmt.Errorf("loading the settings for bucket %s: %w", a.Bucket, err)
