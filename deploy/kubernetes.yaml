@@ -31,7 +31,8 @@ spec:
   replicas: 3
   # None is ready until all the founders run.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rolling update would stop a pod while another is down, and so lose a quorum.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector: { matchLabels: { app.kubernetes.io/name: coppice } }
   template:
     metadata: { labels: { app.kubernetes.io/name: coppice } }

@@ -44,3 +44,11 @@ func TestTheManifestFitsTheSchemaAndSetsOnlyKeysThatANodeHas(t *testing.T) {
 		t.Errorf("a misspelt field gave %q", complaint)
 	}
 }
+
+// The controller would stop the next pod though an earlier one is down.
+func TestNoChangeOfTheManifestStopsAPod(t *testing.T) {
+	manifest, err := os.ReadFile("../../deploy/kubernetes.yaml")
+	if err != nil || !strings.Contains(string(manifest), "\n  updateStrategy: { type: OnDelete,") {
+		t.Errorf("the pods are not left to their operator: %v", err)
+	}
+}
