@@ -30,9 +30,23 @@ The longest write through another node, in one simulated run of six nodes, while
 `TestMatrixOfSlowLeaders` holds the first two rows to 1 s, just after a follower has been slow. It passed once, and then [failed for two landings](bugs/landing-waits-for-a-slow-disk.md).
 On 24 machines at the whole target, the first three changes, with others' work on calls, took new leaders from 3.2 a second to 0.5.
 
+## Lags that a mean hides
+
+A mean of the replies that came missed [a leader that stalls](bugs/stalling-leader-keeps-its-shard.md), and was late to find [one behind a narrow link](bugs/leader-behind-a-narrow-link.md). These choices were reasoned, except for the second.
+
+| Choice | Why |
+|---|---|
+| Weigh each reply by its wait, and not take a round's worst | A leader gives hundreds of replies a round, and a follower one. The worst of hundreds would blame every busy leader |
+| Ping all voters every 20 ms while a busy leader lags | Without that, real processes lost the lead in six runs of six, but the simulated one kept it for 30 s. It has few calls, and its replies held off the probes |
+| Ask for 24 such rounds of 32, and not 6 of 8 | A collection of garbage, or a host's pause, lasts a few rounds |
+| Count an overdue ping only toward *very slow* | In the median, two frozen peers would stretch every timeout. And a node that was only paused would serve a probation |
+| Let the evidence lapse after eight rounds without any | A node that thawed in an idle group would be unseated for its old silence, as soon as it was handed the lead |
+
 ## What is left
 
 - **A delay of 100 ms** takes six rounds to tell from a busy machine's pause. The election came after 760 ms, and the swaps that were under way took 360 more.
   To go by each round's quickest reply would save three rounds. It was not built: with few replies, that is the mean again.
 - **With longer delays** the worst waits began late in the fault. We did not trace them. Several callers choose any peer that is alive, however slow.
 - **Commits wait for a core** behind clients' work: 55 ms at saturation, where an fsync takes 3. Go has no priorities, so only admission can help.
+- **A link that narrows** takes those six rounds too. On a busy machine the longest push then waited 0.9 to 2.1 s.
+- **A machine at half speed** keeps its share of clients, and the neighbour that inherits its lead then carries two shards. A node should take fewer clients while its own commits are slow. That was not built.

@@ -10,7 +10,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/test/devcluster"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // starve lets a node run for a fifth of the time, in spells too short for it to be taken for silent.
@@ -30,12 +29,6 @@ func (s *site) starve(n *devcluster.Node) (stop func()) {
 }
 
 func TestALeaderStarvedOfCPUIsReplacedAndNoPushIsLost(t *testing.T) {
-	t.Parallel() // The mark would otherwise hold up the other tests.
-	t.Run("marked", starveALeader)
-}
-
-func starveALeader(t *testing.T) {
-	knownbug.ExpectRace(t, "stalling-leader-keeps-its-shard", "the starved node still leads")
 	s := open(t)
 	leaderOf := func(status catalog.Status) string { return status.Groups[len(status.Groups)-1].Leader }
 	name := leaderOf(s.awaitStatus("health", healthy))
@@ -52,7 +45,7 @@ func starveALeader(t *testing.T) {
 	stopStarving()
 	s.sendTo(s.Nodes...)
 	stopWriters()
-	if !replaced && !t.Failed() { // The mark must excuse nothing else.
+	if !replaced {
 		t.Error("the starved node still leads")
 	}
 }

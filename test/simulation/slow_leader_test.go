@@ -33,7 +33,6 @@ func TestMatrixOfStallingLeaders(t *testing.T) {
 		t.Skip("make simulate runs it")
 	}
 	t.Parallel()
-	knownbug.ExpectRace(t, "stalling-leader-keeps-its-shard", "the starved node still leads")
 	simulation.Run(t, simulation.Config{}, func(c *simulation.Cluster) {
 		leader := c.Leaders()[1]
 		defer c.Begin(simulation.Blow{Fault: starve, Victim: leader})()

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group then
@@ -20,9 +21,10 @@ import (
 // The old leader does not get the lead back until it has served its probation: Raft's pre-vote keeps it from unseating its
 // successor, and hand-overs pass it by.
 const (
-	// The leader is judged once in judgeChecks of the failure detector.
+	// The leader is judged once in judgeChecks of the failure detector, and at each of them while it lags in a busy group.
 	judgeChecks = 3
-	// Voters are probed until probeFor after the last commit. An idle group loses nothing by a slow leader.
+	// Voters are probed until probeFor after the last commit. An idle group loses nothing by a slow leader. But one whose leader lags
+	// may have stalled, or be only read, so they are probed then too.
 	probeFor = time.Second
 	// If slowness follows the lead, then after standsAtOnce a member stands only once in standEvery.
 	standsAtOnce, standEvery = 3, 10 * time.Second
@@ -33,19 +35,29 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 	stands := rate.NewLimiter(rate.Every(standEvery), standsAtOnce)
 	var committed uint64
 	var committedAt time.Time
-	for e.dozer.beat(ctx, judgeChecks*timeouts.LeaderCheck) {
+	beat, period := e.dozer.beat, judgeChecks*timeouts.LeaderCheck
+	for beat(ctx, period) {
+		beat, period = e.dozer.beat, judgeChecks*timeouts.LeaderCheck
 		if index := e.CommittedIndex(); index != committed {
 			committed, committedAt = index, time.Now()
 		}
 		leader := e.Lead()
-		follows := leader != raft.None && !e.leads()
-		mayJudge := follows && time.Since(committedAt) <= probeFor
-		if !mayJudge {
+		if leader == raft.None || e.leads() {
+			continue
+		}
+		addr, _ := e.public.AddrOf(leader)
+		probe := m.host.client.Probe
+		switch lags, isBusy := m.host.client.Lags(addr), time.Since(committedAt) <= probeFor; {
+		case lags && isBusy: // All are sampled alike, so that the leader is not blamed for stalls that they share.
+			probe, beat, period = m.host.client.Sample, wait.Beat, timeouts.LeaderCheck
+		case lags:
+			beat = wait.Beat
+		case !isBusy:
 			continue
 		}
 		voters := e.members().Voters()
 		for _, member := range voters {
-			m.host.client.Probe(member.Addr)
+			probe(member.Addr)
 		}
 		if m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader && stands.Allow() {
 			m.log.Warn("the leader is slow, and is being replaced; check that node's disk, load and network")

@@ -37,6 +37,12 @@ const (
 	lateRounds, ofRounds, reportedRounds = 6, 8, 3
 	// It is very slow for as long as it is late in the same way by these. A machine that is merely the busiest is not.
 	veryLateFactor, veryLateMargin = 10, 15 * time.Millisecond
+	// A peer that stalls between quick spells has a low mean, since most calls are made while it runs. So it is also very
+	// slow if it is late in stalledRounds of the last 32, by a wider margin, with each reply weighed by its wait. No pause
+	// to collect garbage lasts that long.
+	stalledRounds, stallMargin = 24, 25 * time.Millisecond
+	// Evidence that a peer is very slow lapses once there has been none for lapseRounds.
+	lapseRounds = 8
 	// An outlier stays one for a probation, which it serves by rounds in which it lags by half as much at most. Any
 	// other round sets it back. A relapse within maxProbation makes the next probation longer, so a
 	// peer that is slow only under load is seldom given that load again.
@@ -64,8 +70,10 @@ func (c *Client) AliveWithin(addr string, patience time.Duration) bool {
 	return p == nil || p.alive(patience)
 }
 
-// Healthy reports whether the node at addr is Alive and not Slow, and so is worth trying first.
-func (c *Client) Healthy(addr string) bool { return !c.Slow(addr) && c.Alive(addr) }
+// Healthy reports whether the node at addr is Alive, and neither Slow nor VerySlow, and so is worth trying first.
+func (c *Client) Healthy(addr string) bool {
+	return !c.verdict(addr, func(r *record) bool { return r.slow.Load() || r.isVerySlow() }) && c.Alive(addr)
+}
 
 // Slow reports whether the node at addr has lately lagged behind the others. This node itself can
 // be slow only by its machine. Asking about a slow peer has it probed, so that it can recover.
@@ -76,7 +84,13 @@ func (c *Client) Slow(addr string) bool {
 // VerySlow reports whether a node lags so far behind the others, at present, that to replace it as a leader is worth an election.
 // Unlike Slow, it holds for any number of nodes, and ends as soon as the lag does.
 func (c *Client) VerySlow(addr string) bool {
-	return c.verdict(addr, func(r *record) bool { return r.verySlow.Load() })
+	return c.verdict(addr, (*record).isVerySlow)
+}
+
+// Lags reports whether a peer's latest replies have been very late, or are overdue. It may be too soon to call it VerySlow.
+func (c *Client) Lags(addr string) bool {
+	p := c.known(addr)
+	return p != nil && p.health.lags.Load() && p.health.isFresh(uptime())
 }
 
 // OnProbation reports whether a node has lately lagged, even if others lag more and so it is not Slow.
@@ -118,6 +132,14 @@ func (c *Client) Probe(addr string) {
 	}
 }
 
+// Sample is Probe even for a peer that has just answered. Replies to calls tell little of one that stalls, since each call
+// follows another's reply.
+func (c *Client) Sample(addr string) {
+	if !c.isSelf(addr) {
+		c.peer(addr).probe(0)
+	}
+}
+
 func (p *peer) probe(gap time.Duration) {
 	if claim(&p.health.heard, gap) {
 		p.connection(quickClass).pingAgain()
@@ -138,6 +160,9 @@ func claim(last *atomic.Int64, gap time.Duration) bool {
 // lag is that of one reply, or the sum or mean of some.
 type lag struct{ waited, reported time.Duration }
 
+// unreported is what a round with no replies has reported.
+const unreported = -1
+
 func (l lag) total() time.Duration { return l.waited + l.reported }
 
 func (l lag) scaled(factor int, margin time.Duration) lag {
@@ -157,6 +182,7 @@ func medianOf(lags []lag) (median lag) {
 // observe takes the lag of one reply. Rounds end here, so an idle node runs nothing for them.
 func (p *peer) observe(l lag) {
 	p.health.heard.Store(int64(uptime()))
+	p.health.pinged.Store(0)
 	p.health.add(l)
 	if c := p.client; claim(&c.roundBegan, healthRound) {
 		c.endRound(uptime())
@@ -193,6 +219,9 @@ func (c *Client) endRound(now time.Duration) {
 
 	var outliers []outlier
 	for _, p := range c.peers {
+		if p.down.Load() {
+			p.health.pinged.Store(0)
+		}
 		if l, out := p.health.judge(*usual, compared, now); out && !p.down.Load() {
 			outliers = append(outliers, outlier{p, l})
 		} else {
@@ -226,20 +255,27 @@ type outlier struct {
 
 // record is the evidence on one node, and the verdict.
 type record struct {
-	slow, verySlow atomic.Bool
-	heard          atomic.Int64
+	slow, verySlow, lags atomic.Bool
+	// pinged is when the first ping since the last reply was sent, or zero. weighed is when verySlow and lags were last set.
+	heard, pinged, weighed atomic.Int64
 
 	mu sync.Mutex
 	// The round under way has had so many replies, with this much lag in all.
 	replies time.Duration
 	sum     lag
+	// squares is the sum of each reply's wait times itself.
+	squares float64
 	// last is the mean of the last round with any replies, which ended at measured.
 	last     lag
 	measured time.Duration
+	// weighted is the mean wait of that round, with each reply weighed by its wait.
+	weighted time.Duration
 	distance distance
 	// smoothed follows the total lag over about ofRounds, and ranks the outliers.
 	smoothed       time.Duration
 	late, veryLate lateness
+	// stalls has a bit for each of the last rounds, the newest lowest.
+	stalls uint32
 	// An outlier has served clean of its probation. Any other node ended its last one at recovered.
 	outlier                     bool
 	probation, clean, recovered time.Duration
@@ -258,8 +294,9 @@ func (l *lateness) add(round, limit lag) bool {
 	if round.waited > limit.waited {
 		l.waited |= 1
 	}
-	l.reported++
-	if round.reported <= limit.reported {
+	if round.reported > limit.reported {
+		l.reported++
+	} else if round.reported != unreported {
 		l.reported = 0
 	}
 	return bits.OnesCount8(l.waited) >= lateRounds || l.reported >= reportedRounds
@@ -270,6 +307,7 @@ func (r *record) add(l lag) {
 	defer r.mu.Unlock()
 	r.replies++
 	r.sum = lag{r.sum.waited + l.waited, r.sum.reported + l.reported}
+	r.squares += float64(l.waited) * float64(l.waited)
 	r.distance.addReply(l.waited)
 }
 
@@ -280,30 +318,59 @@ func (r *record) closeRound(now time.Duration) (_ lag, least time.Duration, rece
 	if r.replies > 0 {
 		r.last = lag{r.sum.waited / r.replies, r.sum.reported / r.replies}
 		r.distance.addRound(r.last.waited, now)
-		r.replies, r.sum, r.measured = 0, lag{}, now
+		r.weighted = time.Duration(r.squares / float64(max(r.sum.waited, 1)))
+		r.replies, r.sum, r.squares, r.measured = 0, lag{}, 0, now
 	}
 	return r.last, r.distance.wait, r.measured > 0 && now-r.measured < comparedRounds*healthRound
 }
 
-// judge weighs the round that ended at now, if the node answered in it. It returns the node's smoothed lag,
+// judge weighs the round that ended at now, if the node answered in it or should have. It returns the node's smoothed lag,
 // and whether it is an outlier.
 func (r *record) judge(usual lag, compared bool, now time.Duration) (_ time.Duration, outlier bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	// The worse a link is, the fewer replies come. But a node that is only paused is not to serve a probation for this.
+	if pinged := time.Duration(r.pinged.Load()); r.measured != now && pinged != 0 && now-pinged >= healthRound {
+		r.weigh(lag{now - pinged, unreported}, now-pinged, usual, now)
+	}
 	if r.measured != now || !compared && !r.outlier {
 		return r.smoothed, r.outlier
 	}
 	r.smoothed += (r.last.total() - r.smoothed) / smoothedRounds
-	r.verySlow.Store(r.veryLate.add(r.last, usual.scaled(veryLateFactor, veryLateMargin)))
+	stalls := r.weigh(r.last, r.weighted, usual, now)
 	limit := usual.scaled(lateFactor, lateMargin)
 	if r.outlier {
-		r.serveProbation(r.last.waited <= limit.waited/2 && r.last.reported <= limit.reported/2, now)
+		isQuick := r.last.waited <= limit.waited/2 && r.last.reported <= limit.reported/2
+		r.serveProbation(isQuick && !stalls, now)
 		return r.smoothed, r.outlier
 	}
-	if r.late.add(r.last, limit) {
+	if r.late.add(r.last, limit) || stalls {
 		r.beginProbation(now)
 	}
 	return r.smoothed, r.outlier
+}
+
+// weigh decides after one more round whether the node is very slow. It reports whether that is for its stalls.
+func (r *record) weigh(mean lag, weighted time.Duration, usual lag, now time.Duration) (stalls bool) {
+	if !r.isFresh(now) {
+		r.veryLate, r.stalls = lateness{}, 0
+	}
+	r.stalls <<= 1
+	if weighted > usual.scaled(veryLateFactor, stallMargin).waited {
+		r.stalls |= 1
+	}
+	lags := r.stalls&(1<<comparedRounds-1) != 0
+	stalls = lags && bits.OnesCount32(r.stalls) >= stalledRounds
+	r.verySlow.Store(r.veryLate.add(mean, usual.scaled(veryLateFactor, veryLateMargin)) || stalls)
+	r.lags.Store(lags)
+	r.weighed.Store(int64(now))
+	return stalls
+}
+
+func (r *record) isVerySlow() bool { return r.verySlow.Load() && r.isFresh(uptime()) }
+
+func (r *record) isFresh(now time.Duration) bool {
+	return now-time.Duration(r.weighed.Load()) <= lapseRounds*healthRound
 }
 
 func (r *record) beginProbation(now time.Duration) {

@@ -175,6 +175,55 @@ func TestOnFullMachinesOnlyOneThatIsStarvedIsVerySlow(t *testing.T) {
 	}
 }
 
+func TestAPeerThatKeepsStallingIsVerySlowAndOneThatStallsNowAndThenIsNot(t *testing.T) {
+	p := newPanel()
+	// In a round with a stall, one call waits for that, and twenty follow it at once.
+	play := func(rounds int, stall time.Duration) {
+		for range rounds {
+			for range 20 {
+				p.peer("1").health.add(lag{waited: ms})
+			}
+			p.rounds(1, ms, stall)
+		}
+	}
+	for range 10 {
+		if play(15, 80*ms); p.verySlow() != nil {
+			t.Fatal("a peer is very slow for a bad spell of 1.5 s")
+		}
+		play(15, ms)
+	}
+	if play(stalledRounds, 80*ms); !slices.Equal(p.verySlow(), []int{1}) {
+		t.Fatalf("%v are very slow", p.verySlow())
+	}
+	if play(100, 80*ms); !p.peer("1").health.outlier {
+		t.Error("it would be handed the lead again")
+	}
+	if play(comparedRounds, ms); p.verySlow() != nil {
+		t.Error("it is very slow though it has stopped stalling")
+	}
+}
+
+func TestAPeerThatOwesAnAnswerIsVerySlowBeforeThatComes(t *testing.T) {
+	p := newPanel()
+	p.rounds(1, ms, ms, ms)
+	owing := &p.peer("1").health
+	owing.pinged.Store(int64(p.now))
+	if p.rounds(lateRounds-1, ms, 0, 0); p.verySlow() != nil {
+		t.Errorf("%v are very slow for one pause", p.verySlow())
+	}
+	if p.rounds(1, ms, 0, 0); !slices.Equal(p.verySlow(), []int{1}) {
+		t.Errorf("%v are very slow, and only the second peer was asked anything", p.verySlow())
+	}
+	if owing.outlier || p.UsualLag() != ms {
+		t.Errorf("a pause has cost it a probation, or has raised the usual lag to %v", p.UsualLag())
+	}
+	owing.pinged.Store(0)
+	p.rounds(lapseRounds, ms, 0, 0)
+	if p.rounds(1, ms, ms, ms); p.verySlow() != nil {
+		t.Error("it is very slow by old evidence")
+	}
+}
+
 // With one node of three dead, there is no other peer to compare with.
 func TestTheLastPeerThatAnswersCanRecover(t *testing.T) {
 	p := newPanel()

@@ -69,6 +69,9 @@ func (out *outbound) watchAfter(d time.Duration) {
 func (out *outbound) ping() {
 	if out.connected() {
 		pings.Inc()
+		if out.class == quickClass {
+			out.peer.health.pinged.CompareAndSwap(0, int64(uptime()))
+		}
 		out.link.offer(frame{kind: framePing, sent: uptime()})
 	}
 }

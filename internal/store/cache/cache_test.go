@@ -7,11 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/support/batch"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 func key(i int) cache.Key { return cache.Key{Kind: cache.KindChecksum, Repo: 1, Name: fmt.Sprint(i)} }
@@ -128,4 +130,35 @@ func TestANodeThatIsLostOrSilentCostsOnlyMisses(t *testing.T) {
 		t.Error("a frozen node answered")
 	}
 	refill("the last node takes the keys of one that is silent")
+}
+
+func TestNoOneWaitsLongForAVerySlowNode(t *testing.T) {
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3, Also: func(_ *nodestest.Cluster, n *nodestest.Node) func() {
+		if n.ID != 1 {
+			cache.Serve(n.Server)
+			return func() {}
+		}
+		go n.Server.TimeDisk(func() { <-t.Context().Done() }) // It answers pings, and they say that it lags.
+		n.Server.Handle("cache", func(context.Context, []byte) ([]byte, error) {
+			<-t.Context().Done()
+			return nil, nil
+		})
+		return func() {}
+	}})
+	reader := cache.NewClient(c.Calls, c)
+	var keys []cache.Key
+	for i := range 100 {
+		keys = append(keys, key(i))
+	}
+	rpctest.Eventually(t, "a read ends before its time limit", func() bool {
+		for _, n := range c.Nodes {
+			c.Calls.Probe(n.Addr)
+		}
+		began := time.Now()
+		if !c.Calls.VerySlow(c.Nodes[0].Addr) {
+			return false
+		}
+		reader.Get(t.Context(), keys...)
+		return time.Since(began) < timeouts.ShardCall && c.Calls.Alive(c.Nodes[0].Addr)
+	})
 }

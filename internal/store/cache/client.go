@@ -107,7 +107,8 @@ func (c *Client) split(all request) map[string]*part {
 	return parts
 }
 
-// call returns the parts whose calls ended. It outwaits a node that is only slow, since a miss can cost far more than that wait.
+// call returns the parts whose calls ended. It outwaits a node that is only busy, since a miss can cost far more than that wait,
+// but not one that is very slow. The keys stay with that node, since gateways that disagreed about it would miss each other's.
 func (c *Client) call(ctx context.Context, parts map[string]*part) (ended []*part) {
 	defer trace.Of(ctx).Stage("cache", time.Now())
 	done := make(chan *part, len(parts))
@@ -124,7 +125,7 @@ func (c *Client) call(ctx context.Context, parts map[string]*part) (ended []*par
 			maps.DeleteFunc(parts, func(_ string, other *part) bool { return other == p })
 		case <-recheck:
 			maps.DeleteFunc(parts, func(addr string, _ *part) bool {
-				return !c.calls.AliveWithin(addr, timeouts.Stretched(timeouts.Silence))
+				return c.calls.VerySlow(addr) || !c.calls.AliveWithin(addr, timeouts.Stretched(timeouts.Silence))
 			})
 		case <-ctx.Done():
 			return ended
