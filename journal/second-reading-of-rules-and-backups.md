@@ -30,6 +30,7 @@ Six bugs were found, of which four are new in 0.6: [missed keys](bugs/secrets-ru
 [a costly search](bugs/secrets-rule-spends-minutes-on-a-small-file.md) and [a refused rename](bugs/refused-rename-of-trunk-widens-its-rules.md). The table links the other two. These held:
 
 - **Purges** named trunk through every chain of two rebases or squashes, also once the branch between had expired. They named tags, merges and candidates.
+  In 49 purges that raced with new refs and landings, half on a cluster of both releases, each of 146 refs that took the history was named, and no other push failed.
 - **OpenPGP keys** that were revoked were refused in either order of their copies, as were such subkeys. So was a key whose newer copy had expired.
 - **Backups** of SHA-256 came back whole between the programs of 0.5 and 0.6, on a cluster of both. So did the log and the statuses, in tiny pages that went to each release in turn.
   With branches, files in Git LFS and a piece of the log lost, a backup named each and saved the rest, and a mend brought all back. If the program or the node is of 0.5, a lost piece of the log still fails the backup.
