@@ -230,6 +230,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [other-clients](other-clients.md): Comparing five libraries, and raw answers, with Git's own server.
 - [second-reading-0.5](second-reading-0.5.md): Verdicts on the new limits and the changed tests.
 - [second-reading-of-rules-and-backups](second-reading-of-rules-and-backups.md): Verdicts on the tests that changed with 0.6's rules, purges and backups.
+- [second-reading-of-forks-and-the-queue](second-reading-of-forks-and-the-queue.md): The same for forks and the merge queue, and a rolling upgrade from 0.5.
 - [runs-for-0.5](runs-for-0.5.md): The checks of the first fixes for 0.5, and those that failed.
 - [last-checks-for-0.5](last-checks-for-0.5.md): The checks from outside of the last work on 0.5, and what they found.
 - [written-once](written-once.md): Looking for dead and repeated code, and finding little.
