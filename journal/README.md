@@ -231,6 +231,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [second-reading-0.5](second-reading-0.5.md): Verdicts on the new limits and the changed tests.
 - [second-reading-of-rules-and-backups](second-reading-of-rules-and-backups.md): Verdicts on the tests that changed with 0.6's rules, purges and backups.
 - [second-reading-of-forks-and-the-queue](second-reading-of-forks-and-the-queue.md): The same for forks and the merge queue, and a rolling upgrade from 0.5.
+- [second-reading-of-listings-and-overload](second-reading-of-listings-and-overload.md): Verdicts on the tests that changed with 0.6's listings, admission, cache and mirror.
 - [runs-for-0.5](runs-for-0.5.md): The checks of the first fixes for 0.5, and those that failed.
 - [last-checks-for-0.5](last-checks-for-0.5.md): The checks from outside of the last work on 0.5, and what they found.
 - [written-once](written-once.md): Looking for dead and repeated code, and finding little.

@@ -13,14 +13,14 @@ must mv "$work/old/app.git" "$work/old/app"
 OLD=$work/old/app COPPICE=${MIRROR:-$COPPICE}
 must once
 must commit good; good=$(git rev-parse HEAD); must commit secret
-must git push "$NEW" HEAD:refs/heads/work/forced HEAD:refs/heads/work/deleted
-must once --push 'work/*'
-[ "$(tip "$OLD" refs/heads/work/forced)" = "$(git rev-parse HEAD)" ] || broken "the branches did not go out"
+must git push "$NEW" HEAD:refs/heads/team/forced HEAD:refs/heads/team/deleted
+must once --push 'team/*'
+[ "$(tip "$OLD" refs/heads/team/forced)" = "$(git rev-parse HEAD)" ] || broken "the branches did not go out"
 triggered && must git clone --bare "$OLD" "$OLD.git"
-must git push --force "$OLD" "$good:refs/heads/work/forced" :refs/heads/work/deleted
-once --push 'work/*'; status=$?
+must git push --force "$OLD" "$good:refs/heads/team/forced" :refs/heads/team/deleted
+once --push 'team/*'; status=$?
 back=
-[ "$(tip "$OLD" refs/heads/work/forced)" = "$good" ] || back+=" the commit that was forced off;"
-[ "$(tip "$OLD" refs/heads/work/deleted)" = none ] || back+=" the deleted branch;"
+[ "$(tip "$OLD" refs/heads/team/forced)" = "$good" ] || back+=" the commit that was forced off;"
+[ "$(tip "$OLD" refs/heads/team/deleted)" = none ] || back+=" the deleted branch;"
 [ -z "$back" ] || fault "the old server has got back$back the mirror ended with $status"
 sound
