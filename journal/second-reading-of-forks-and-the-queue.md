@@ -40,6 +40,8 @@ Each was one run of one to three minutes, under a light load.
 | A checked queue with revisions, withdrawals and own approvals, through three rolling changes of release, on three and six nodes | Of 405 changes, just the last approved versions landed, once each. |
 | Some forty commands of each release, against nodes of the other | None failed. |
 | Backups by each release, restored by the other, with LFS, SHA-256, statuses and a ref log | All were whole. |
+| A fork that 0.5 made, ended by `recover --keep` among four mixtures of releases | Every push of the kept side was served. |
+| Six pauses of HAProxy with `abortonclose`, and twelve of a node behind a cache | No abandoned write took effect. |
 | Crashes, wipes and old disks on 0.6, and sound resumes among both releases | `status` named no disk as set aside. |
 
 ## What broke
@@ -52,5 +54,6 @@ Each was one run of one to three minutes, under a light load.
 
 ## Not tried
 
-The gate of an upgrade, standby copies and HAProxy were only read. Nor was a shard taken down among both releases, or a request cancelled on a connection that stays open, as in HTTP/2 or a shared SSH connection.
+The gate of an upgrade and standby copies were only read. No shard was taken down among both releases, and no request was cancelled in HTTP/2.
+Pushes that were abandoned on a shared SSH connection did no harm, but nor did they under 0.5, so that script shows little.
 With a node paused or cut off, a resume took 23 to 42 s to serve, and 25 to 29 s under 0.5.
