@@ -17,7 +17,9 @@ import (
 // locks that all packages share, and its nodes run only there. See journal/leases-on-cores.md.
 
 const (
-	coreLockPath = "/tmp/coppice-core-%d.lock"
+	// Most clusters idle, so a core may be in leasesPerCore. Each is then sure of its share of that, whatever the other does.
+	leasesPerCore = 2
+	coreLockPath  = "/tmp/coppice-core-%d-%d.lock"
 	// The holder of the turn's lock gathers its cores one by one, so that a large lease is not starved by small ones.
 	turnLockPath = "/tmp/coppice-cores-from-%d.lock"
 
@@ -86,8 +88,12 @@ func (held coreLocks) release() {
 func gather(machine []int, count int) coreLocks {
 	held := coreLocks{}
 	for gained := time.Now(); time.Since(gained) < gatherTimeout; time.Sleep(leasePoll) {
-		for _, core := range machine {
-			if file, err := lock(fmt.Sprintf(coreLockPath, core), syscall.LOCK_NB); err == nil { // It fails for those in hand too.
+		for i := range leasesPerCore * len(machine) { // Every core's first lease comes before any second one.
+			core := machine[i%len(machine)]
+			if held[core] != nil {
+				continue
+			}
+			if file, err := lock(fmt.Sprintf(coreLockPath, core, i/len(machine)), syscall.LOCK_NB); err == nil {
 				held[core], gained = file, time.Now()
 			}
 			if len(held) == count {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -45,9 +46,26 @@ func worldOf(ts *testscript.TestScript) *world { return ts.Value(worldKey{}).(*w
 // commands are added to those of testscript, each from the file that holds it.
 var commands = map[string]func(ts *testscript.TestScript, negated bool, args []string){}
 
-// TestScripts runs every script. COPPICE_SCRIPT_FORMAT=sha256 has them all make their repositories with that hash.
-func TestScripts(t *testing.T) {
-	runScripts(t, testscript.Params{Dir: "testdata"}, cmp.Or(os.Getenv("COPPICE_SCRIPT_FORMAT"), "sha1"), 12)
+// scriptFormat is the hash with which scripts make their repositories. COPPICE_SCRIPT_FORMAT may be sha256.
+var scriptFormat = cmp.Or(os.Getenv("COPPICE_SCRIPT_FORMAT"), "sha1")
+
+// TestScripts has a crowd of scripts share one cluster.
+func TestScripts(t *testing.T) { runScripts(t, scriptsThat(t, false), scriptFormat, 12) }
+
+// TestScriptsWithTheirOwnClusters is apart, so that the crowd's cores are not held while these wait for theirs.
+func TestScriptsWithTheirOwnClusters(t *testing.T) {
+	runScripts(t, scriptsThat(t, true), scriptFormat, 3)
+}
+
+func scriptsThat(t *testing.T, startClusters bool) []string {
+	paths, _ := filepath.Glob(filepath.Join("testdata", "*.txtar"))
+	return slices.DeleteFunc(paths, func(path string) bool {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Contains("\n"+string(text), "\ncluster start") != startClusters
+	})
 }
 
 // TestSHA256 runs again a script for each part of the server that stores, parses or makes ids.
@@ -57,11 +75,11 @@ func TestSHA256(t *testing.T) {
 		landing-as-git mirror-both-ways ref-log ref-restore revised-changes ssh`) {
 		files = append(files, filepath.Join("testdata", name+".txtar"))
 	}
-	runScripts(t, testscript.Params{Files: files}, "sha256", 5)
+	runScripts(t, files, "sha256", 5)
 }
 
 // runScripts gives each script a new repository on one shared cluster, which has so many cores.
-func runScripts(t *testing.T, scripts testscript.Params, format string, cores int) {
+func runScripts(t *testing.T, scripts []string, format string, cores int) {
 	t.Parallel()
 	if strings.Contains(flag.Lookup("test.run").Value.String(), "/") { // Some were chosen, as one with a known bug is in a process of its own.
 		cores = 3
@@ -74,8 +92,8 @@ func runScripts(t *testing.T, scripts testscript.Params, format string, cores in
 	}
 	var repos atomic.Int32
 	testscript.RunT(scriptT{t}, testscript.Params{
-		Dir: scripts.Dir, Files: scripts.Files,
-		Cmds: commands,
+		Files: scripts,
+		Cmds:  commands,
 		Setup: func(env *testscript.Env) error {
 			w := &world{t: env.T().(scriptT).T, cluster: shared, repo: fmt.Sprint("repo", repos.Add(1))}
 			env.Values[worldKey{}] = w
