@@ -42,7 +42,7 @@ func expect(t *testing.T, bug, reason string, isRace bool) {
 	}
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+only)
-	again.Env = append(os.Environ(), plainly+"=1")
+	again.Env = append(os.Environ(), plainly+"=1", "COPPICE_FAILURES="+t.TempDir()) // The evidence of an expected failure is not kept.
 	out, err := again.CombinedOutput()
 	if err == nil && isRace {
 		t.Skipf("the known bug %s did not show this time", bug)
