@@ -6,6 +6,4 @@
 
 **Cause.** `review` takes a file with no counted lines for one with nothing to show. None are counted in a binary file.
 
-**Still open.** No fix has been tried. Withhold the button if any content differs and has no patch.
-
-**Test.** [The script](../../test/bugs/console-approves-a-script-that-it-does-not-show.sh).
+**Fix.** The API gives each file's earlier id, and the page has no button if any new content lacks a patch. So a change with an image is approved by `coppice queue approve`. The test is `TestAnApproverIsShownAllThatTheClickApproves`.

@@ -6,6 +6,4 @@
 
 **Cause.** `changeRepo` stores the wider rules before `checkNewTrunk` takes its first look.
 
-**Still open.** No fix has been tried. Make every check that only reads before the first that writes.
-
-**Test.** [The script](../../test/bugs/refused-rename-of-trunk-widens-its-rules.sh).
+**Fix.** The first look at trunk's checks now comes before any rule is changed. The test is `TestARenameThatIsRefusedLeavesTheRulesAsTheyWere`.

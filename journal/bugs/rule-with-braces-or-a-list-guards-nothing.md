@@ -6,6 +6,4 @@
 
 **Cause.** `--refs` is split before its comma is checked. `CheckTyping` allows a bare comma. `parseGlob` cuts the folders above a glob inside its braces.
 
-**Still open.** No fix has been tried. Refuse the first two, and expand braces before the cut.
-
-**Test.** [The script](../../test/bugs/rule-with-braces-or-a-list-guards-nothing.sh).
+**Fix.** A lone brace in a pattern of refs, and a comma outside braces in a path, are refused. The folders above a glob are found within its braces too. The test is `TestBracesNeitherHideAListNorLetALinkBy`.

@@ -6,6 +6,4 @@
 
 **Cause.** `keyLine` needs 40 characters in a row, where 32 did, and within 200 of the header.
 
-**Still open.** No fix has been tried. Take out escapes, quotes and blanks before the match.
-
-**Test.** [The script](../../test/bugs/secrets-rule-misses-keys-that-it-once-found.sh).
+**Fix.** A plain scan, `keyEssence`, finds a key's lines after escapes are taken out. The test is `TestAKeyIsFoundHoweverItsLinesAreCut`.

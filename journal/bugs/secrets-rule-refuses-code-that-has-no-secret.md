@@ -6,6 +6,4 @@
 
 **Cause.** `keyBegins` allows any 200 characters before any 40 of base64's. `isChance` asks for the start of a word only before short prefixes with no underscore.
 
-**Still open.** No fix has been tried. Check a key's first bytes, and ask for the start of a word before a prefix in lower case.
-
-**Test.** [The script](../../test/bugs/secrets-rule-refuses-code-that-has-no-secret.sh).
+**Fix.** A key's line must follow its header at once, or be long and have base64's share of capitals. Every token must again begin a word, or follow an escape. The test is `TestALinkOrANameThatResemblesASecretIsNone`.

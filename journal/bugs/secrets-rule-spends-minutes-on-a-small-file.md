@@ -6,6 +6,4 @@
 
 **Cause.** Each start runs 2,048 bytes through the hundreds of states of `keyBegins`, and is charged 2,048 bytes of work.
 
-**Still open.** No fix has been tried. Find a key's body by a plain scan.
-
-**Test.** [The script](../../test/bugs/secrets-rule-spends-minutes-on-a-small-file.sh).
+**Fix.** A plain scan, `keyEssence`, replaces the counted repetition, and each look is charged 32 times as much. It is a matter of speed, so only the model's script showed it.

@@ -75,6 +75,14 @@ func TestAnApproverIsShownAllThatTheClickApproves(t *testing.T) {
 			follow("Queue"), follow("Fix typo"), has(".added", "second version"), approve, shows("view", "Approved."),
 			follow("Queue"), has(".good", "landed as"),
 		}},
+		{"a script that passes for binary gets no button", []action{
+			do(func() error {
+				commit("deploy", "unseen # \x00\n", "--message=Tidy up")
+				_, err := git.Try(nil, "push", url, "HEAD:refs/for/main")
+				return err
+			}),
+			follow("Tidy up"), shows("view", "has binary files"), until(`!document.querySelector("button.approve")`),
+		}},
 		{"a link does not pass for its target", []action{chromedp.Navigate(home + "/blob/main/link"), shows("view", "A symbolic link to deploy")}},
 	})
 }

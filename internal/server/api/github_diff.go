@@ -42,6 +42,8 @@ type changedFile struct {
 	// Mode, and PreviousMode if that differs, are in octal. GitHub has neither, but a reviewer must see them.
 	Mode         string `json:"mode"`
 	PreviousMode string `json:"previous_mode,omitempty"`
+	// PreviousSHA tells a file that has only moved from one whose change has no patch.
+	PreviousSHA object.ID `json:"previous_sha,omitzero"`
 }
 
 // commitDiff is a reading of the difference between two commits.
@@ -103,7 +105,7 @@ func (c commitDiff) present(d merge.Difference) changedFile {
 		shown.Status = "changed"
 	}
 	shown.SHA, shown.Path, shown.ContentsURL = f.ID, f.Path, c.contentsURL(commit.String(), f.Path)
-	shown.Mode = fmt.Sprintf("%o", uint32(f.Mode))
+	shown.Mode, shown.PreviousSHA = fmt.Sprintf("%o", uint32(f.Mode)), d.Old.ID
 	if d.Old.Mode != f.Mode && !d.Old.ID.IsZero() {
 		shown.PreviousMode = fmt.Sprintf("%o", uint32(d.Old.Mode))
 	}

@@ -30,6 +30,9 @@ func checkRulePattern(pattern cluster.Pattern) error {
 	if strings.Contains(string(pattern), ",") {
 		return invalid("%.100q is one pattern, and matches only a ref with a comma in its name; give each pattern by itself", pattern)
 	}
+	if strings.Count(string(pattern), "{") != strings.Count(string(pattern), "}") {
+		return invalid("%.100q has a lone brace; braces make no list in a pattern of refs, so give each pattern by itself", pattern)
+	}
 	return checkPattern(pattern)
 }
 

@@ -131,6 +131,9 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 	if err := s.refuseToStrand(ctx, r, asked.Trunk); err != nil {
 		return Repo{}, err
 	}
+	if err := s.refuseUncheckedTrunk(ctx, r, asked.Trunk); err != nil {
+		return Repo{}, err
+	}
 	if err := s.refuseUnjudgedTrunk(ctx, r, asked.Trunk); err != nil {
 		return Repo{}, err
 	}

@@ -112,6 +112,25 @@ func TestARenameExposesTheFormerTrunkToNoTimeToLive(t *testing.T) {
 	}
 }
 
+func TestARenameThatIsRefusedLeavesTheRulesAsTheyWere(t *testing.T) {
+	const old = "refs/heads/old"
+	n := start(t, nil)
+	n.want(200, n.admin, "PUT", "/repos/demo/"+old, Swap{New: n.First}, nil)
+	n.commit(pushtest.Trunk, n.First, writing("a", "1"))
+	n.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error {
+		r.Rules = []cluster.Rule{{Refs: pushtest.Trunk, Checks: []cluster.Check{{Name: "tests"}}}}
+		r.ContentRules = []cluster.ContentRule{{ID: "1", Name: "ci", Refs: []cluster.Pattern{pushtest.Trunk}, DenyPaths: []string{"ci"}}}
+		return nil
+	})
+	n.want(409, n.admin, "PUT", "/repos/demo", Repo{Trunk: old}, nil)
+	if rule := n.Catalog.State().Repos.Get("demo").ContentRules[0]; rule.Covers(old) {
+		t.Errorf("the rule is now for %v", rule.Refs)
+	}
+	if checkRulePattern("refs/heads/{main") == nil {
+		t.Error("half of a list in braces is a pattern")
+	}
+}
+
 func TestARenameOfTrunkThatIsRunAgainTakesWhatLandedMeanwhile(t *testing.T) {
 	const next = "refs/heads/next"
 	for _, queueOnly := range []bool{false, true} {

@@ -80,25 +80,10 @@ func (s *server) noteTrunkCopy(ctx context.Context, r request, copied *cluster.T
 // checkNewTrunk keeps a change of name from moving a trunk that requires checks to a commit that has not passed them. The
 // branch gets trunk's rule before the last look at it, so that no push can slip in between.
 func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, copied *cluster.TrunkCopy) error {
-	rule := r.Repo.RuleFor(r.Repo.Trunk)
-	stays := branch == "" || branch == r.Repo.Trunk
-	if stays || len(rule.Checks) == 0 {
+	if !isCheckedRename(r.Repo, branch) {
 		return nil
 	}
-	look := func() error {
-		tips := s.ObjectDB.RefDB.Tips(ctx, r.Repo.ID, []string{r.Repo.Trunk, branch})
-		wasTrunks := tips[1].ID == tips[0].ID || copied != nil && tips[1].ID.String() == copied.Tip
-		if err := cmp.Or(tips[0].Err, tips[1].Err); err != nil || wasTrunks {
-			return err
-		}
-		verdict, err := checks.VerdictOn(ctx, s.ObjectDB.RefDB, r.Repo.ID, tips[1].ID, rule.Tests())
-		passed := verdict.State == checks.Success && len(rule.Approvals()) == 0
-		if passed || err != nil {
-			return err
-		}
-		return conflict("%s cannot become trunk, since it is at a commit that has not been through trunk's checks", branch)
-	}
-	if err := look(); err != nil {
+	if err := s.lookAtNewTrunk(ctx, r, branch, copied); err != nil {
 		return err
 	}
 	err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
@@ -113,7 +98,37 @@ func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, co
 	if err != nil {
 		return err
 	}
-	return look()
+	return s.lookAtNewTrunk(ctx, r, branch, copied)
+}
+
+func isCheckedRename(repo *cluster.Repo, branch string) bool {
+	return branch != "" && branch != repo.Trunk && len(repo.RuleFor(repo.Trunk).Checks) > 0
+}
+
+// lookAtNewTrunk refuses a branch that is at a commit which has not passed trunk's checks. It changes nothing.
+func (s *server) lookAtNewTrunk(ctx context.Context, r request, branch string, copied *cluster.TrunkCopy) error {
+	rule, tips := r.Repo.RuleFor(r.Repo.Trunk), s.ObjectDB.RefDB.Tips(ctx, r.Repo.ID, []string{r.Repo.Trunk, branch})
+	wasTrunks := tips[1].ID == tips[0].ID || copied != nil && tips[1].ID.String() == copied.Tip
+	if err := cmp.Or(tips[0].Err, tips[1].Err); err != nil || wasTrunks {
+		return err
+	}
+	verdict, err := checks.VerdictOn(ctx, s.ObjectDB.RefDB, r.Repo.ID, tips[1].ID, rule.Tests())
+	passed := verdict.State == checks.Success && len(rule.Approvals()) == 0
+	if passed || err != nil {
+		return err
+	}
+	return conflict("%s cannot become trunk, since it is at a commit that has not been through trunk's checks", branch)
+}
+
+// refuseUncheckedTrunk is a first look, before anything is changed. A branch that does not exist will be a copy of trunk.
+func (s *server) refuseUncheckedTrunk(ctx context.Context, r request, branch string) error {
+	if !isCheckedRename(r.Repo, branch) {
+		return nil
+	}
+	if tip := s.ObjectDB.RefDB.Tips(ctx, r.Repo.ID, []string{branch})[0]; tip.Err != nil || tip.ID.IsZero() {
+		return tip.Err
+	}
+	return s.lookAtNewTrunk(ctx, r, branch, r.Repo.TrunkCopy)
 }
 
 // followTrunk gives the new trunk whatever landed on the old one since it was copied.

@@ -37,7 +37,7 @@ func (j *judgement) newSecret(ctx context.Context, c *change) (fault string, _ e
 		if err != nil || found.name == "" {
 			return "", err
 		}
-		hash := sha256.Sum256(found.essence())
+		hash := sha256.Sum256(found.essence)
 		if old == nil {
 			old, err = j.secretsOf(ctx, slices.Values(c.before))
 		}
@@ -73,7 +73,7 @@ func (j *judgement) secretsOf(ctx context.Context, blobs iter.Seq[object.ID]) (s
 		}
 		found, err := findSecret(ctx, data, 0)
 		for ; found.name != ""; found, err = findSecret(ctx, data, found.at+1) {
-			all[sha256.Sum256(found.essence())] = true
+			all[sha256.Sum256(found.essence)] = true
 		}
 		budget.Release(ctx, len(data))
 		if err != nil {

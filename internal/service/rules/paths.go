@@ -32,6 +32,8 @@ func checkGlobs(globs []string) error {
 
 var escapedWildcard = regexp.MustCompile(`\\[][{}*?\\,!^-]`)
 
+var inBraces = regexp.MustCompile(`\{.*\}`)
+
 // CheckTyping refuses a glob that looks right and protects nothing. A stored one still judges, as far as it goes.
 func CheckTyping(globs []string) error {
 	isUnseen := func(r rune) bool { return unicode.IsControl(r) || r == '\uFEFF' }
@@ -41,6 +43,8 @@ func CheckTyping(globs []string) error {
 			return fmt.Errorf("%.100q has a control character, or a blank at one end; if the path does too, write ? for that", glob)
 		case strings.Contains(escapedWildcard.ReplaceAllString(glob, ""), `\`):
 			return fmt.Errorf("in %.100q, a backslash escapes no wildcard; write / between folders", glob)
+		case strings.Contains(inBraces.ReplaceAllString(escapedWildcard.ReplaceAllString(glob, ""), ""), ","):
+			return fmt.Errorf("%.100q is one path with a comma in it; give each path by itself, or write ? for the comma", glob)
 		}
 	}
 	return nil
@@ -79,11 +83,37 @@ func parseGlob(glob string) (d deniedPath) {
 		add(&d.within, pattern+"/**")
 		for i, c := range pattern {
 			if c == '/' && !strings.HasSuffix(pattern[:i], "**") { // That would deny every link.
-				add(&d.above, pattern[:i])
+				add(&d.above, closeBraces(pattern[:i]))
 			}
 		}
 	}
 	return d
+}
+
+// closeBraces makes a pattern of the beginning of one. If that ends within braces, only their last alternative leads on.
+func closeBraces(beginning string) string {
+	var kept []byte
+	var open []int // where each brace that is still open stands in kept
+	var last []int // and where its last alternative begins
+	for i := 0; i < len(beginning); i++ {
+		c := beginning[i]
+		kept = append(kept, c)
+		switch {
+		case c == '\\' && i+1 < len(beginning):
+			i++
+			kept = append(kept, beginning[i])
+		case c == '{':
+			open, last = append(open, len(kept)-1), append(last, len(kept))
+		case c == ',' && len(open) > 0:
+			last[len(last)-1] = len(kept)
+		case c == '}' && len(open) > 0:
+			open, last = open[:len(open)-1], last[:len(last)-1]
+		}
+	}
+	for i, at := range slices.Backward(open) {
+		kept = slices.Delete(kept, at, last[i])
+	}
+	return string(kept)
 }
 
 // denies reports whether the glob covers a change. As in Git's pathspecs, a folder covers all that is in it.

@@ -15,7 +15,7 @@ import (
 type format struct {
 	name string
 	// starts has the ways in which it may begin, each of three bytes or more, and rest is the pattern for what follows.
-	// If that has a group, the secret ends where the group does.
+	// If that has a group, the secret ends where the group does. Of a private key it matches only the first line.
 	starts, rest string
 }
 
@@ -25,16 +25,11 @@ const (
 	jwt   = `eyJ` + word + `{8,}\.` + word + `{20,}`
 
 	privateKey = "a private key"
-	// inKey is any text short of the five dashes that end a key.
-	inKey = `(?:[^-]|-{1,4}[^-])`
-	// keyBegins is a key's headers, whatever a program's strings put between its lines, and the first of those lines.
-	keyBegins = `(?:\s*[A-Z][A-Za-z-]+: [^\n\\]*)*` + inKey + `{0,200}?` + keyLine
-	keyLine   = alnum + `[A-Za-z0-9+/]{38,}` + alnum
 )
 
 var formats = []format{
-	{privateKey, "-----BEGIN", `(?: [A-Z0-9]+){0,2} PRIVATE KEY(?: BLOCK)?-----` + keyBegins + inKey + `*`},
-	{privateKey, "Private-Lines:", ` [0-9]+` + keyBegins + `(?s:.*?)(?:Private-MAC|$)`}, // PuTTY's
+	{privateKey, "-----BEGIN", `(?: [A-Z0-9]+){0,2} PRIVATE KEY(?: BLOCK)?-----`},
+	{privateKey, "Private-Lines:", ` [0-9]+`}, // PuTTY's
 	{"a Coppice token", "cop_", `[A-Z2-7]{26,}|` + jwt},
 	{"an age identity", "AGE-SECRET-KEY-1", `[A-Z0-9]{58}\b`},
 	{"an AWS access key", "AKIA", `[A-Z0-9]{16}\b`},
@@ -102,6 +97,8 @@ var theScanner = sync.OnceValue(func() *scanner {
 type secret struct {
 	name string
 	text []byte
+	// essence is what stays of it however it is quoted or indented.
+	essence []byte
 	// at is its offset.
 	at int
 }
@@ -116,7 +113,7 @@ func findSecret(ctx context.Context, data []byte, from int) (secret, error) {
 		}
 		for _, start := range s.starts[trigram] {
 			at := from + i - 2
-			if !bytes.HasPrefix(data[at:], start.text) || start.isChance(data[:at]) {
+			if !bytes.HasPrefix(data[at:], start.text) || !beginsWord(data, at) {
 				continue
 			}
 			if err := budget.Work(ctx, maxSecretBytes); err != nil {
@@ -127,8 +124,16 @@ func findSecret(ctx context.Context, data []byte, from int) (secret, error) {
 			if ends == nil {
 				continue
 			}
-			found := secret{start.name, data[at : at+len(start.text)+ends[len(ends)-1]], at}
-			if !isPlaceholder(bytes.TrimPrefix(found.essence(), start.text)) {
+			end := at + len(start.text) + ends[len(ends)-1]
+			found := secret{name: start.name, text: data[at:end], essence: data[at+len(start.text) : end], at: at}
+			if start.name == privateKey {
+				if err := budget.Work(ctx, keyWorkBytes); err != nil {
+					return secret{}, err
+				}
+				body := keyBody(data[end:min(len(data), end+maxSecretBytes)])
+				found.text, found.essence = data[at:end+len(body)], keyEssence(body, data[at] != '-')
+			}
+			if !isPlaceholder(found.essence) {
 				return found, nil
 			}
 		}
@@ -142,30 +147,15 @@ const escape = `(?:\\u[[:xdigit:]]{4}|\\x[[:xdigit:]]{2}|\\[a-z0-9]|%[[:xdigit:]
 var (
 	escapes    = regexp.MustCompile(escape)
 	escapeEnds = regexp.MustCompile(escape + `$`)
-	keyLines   = regexp.MustCompile(keyLine)
 )
 
-// isChance reports whether a start is short enough to turn up by chance, and stands in the middle of a name or of base64.
-func (s start) isChance(before []byte) bool {
-	const shortBytes, escapeBytes = 4, 24
-	if len(s.text) > shortBytes || s.text[len(s.text)-1] == '_' || len(before) == 0 {
-		return false
-	}
-	b := before[len(before)-1]
-	isAlnum := b-'0' < 10 || b|0x20-'a' < 26
-	return isAlnum && !escapeEnds.Match(before[max(0, len(before)-escapeBytes):])
+// beginsWord is false in the middle of a name or of base64, where a format's start turns up by chance.
+func beginsWord(data []byte, at int) bool {
+	const escapeBytes = 24
+	return at == 0 || data[at] == '-' || !isAlnum(data[at-1]) || escapeEnds.Match(data[max(0, at-escapeBytes):at])
 }
 
-// essence is what stays of a secret however it is quoted or indented. That of a key is the beginning of its base64: more than
-// the first line, which all keys of OpenSSH share, and less than all, since indentation moves where the match is cut.
-func (s secret) essence() []byte {
-	const keyBytes = 512
-	if s.name != privateKey {
-		return s.text
-	}
-	lines := bytes.Join(keyLines.FindAll(escapes.ReplaceAll(s.text, []byte("\n")), -1), nil)
-	return lines[:min(len(lines), keyBytes)]
-}
+func isAlnum(b byte) bool { return b-'0' < 10 || b|0x20-'a' < 26 }
 
 func isPlaceholder(text []byte) bool {
 	var seen [256]bool

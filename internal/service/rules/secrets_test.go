@@ -39,18 +39,42 @@ func TestQuotingOrIndentingASecretNeitherHidesItNorMakesItNew(t *testing.T) {
 	seen := map[string]bool{}
 	for _, lines := range secrets {
 		plain := firstSecret(t, strings.Join(lines, "\n"))
-		if plain.name == "" || seen[string(plain.essence())] {
+		if plain.name == "" || seen[string(plain.essence)] {
 			t.Fatalf("%q is not found, or is taken for another", lines)
 		}
-		seen[string(plain.essence())] = true
+		seen[string(plain.essence)] = true
 		for _, form := range forms {
 			var text strings.Builder
 			for _, line := range lines {
 				fmt.Fprintf(&text, form, line)
 			}
-			if found := firstSecret(t, text.String()); !bytes.Equal(found.essence(), plain.essence()) {
-				t.Errorf("as %q, %s is %q, and not %q", form, plain.name, found.essence(), plain.essence())
+			if found := firstSecret(t, text.String()); !bytes.Equal(found.essence, plain.essence) {
+				t.Errorf("as %q, %s is %q, and not %q", form, plain.name, found.essence, plain.essence)
 			}
+		}
+	}
+}
+
+func TestAKeyIsFoundHoweverItsLinesAreCut(t *testing.T) {
+	const begin, line = "-----BEGIN" + " PRIVATE KEY-----", "MC4CAQAwBQYDK2VwBCIEIAb3dE5gH7/K9mN2paB3dE5gH7j/9mN2paB3dE5gH7jK"
+	for _, text := range []string{
+		begin + `\n` + strings.ReplaceAll(line, "/", `\/`), begin + "\n" + line[:32] + "\n" + line[32:], begin + strings.Repeat(" ", 300) + "\n" + line,
+	} {
+		if firstSecret(t, text).name == "" {
+			t.Errorf("%q was missed", text)
+		}
+	}
+}
+
+func TestALinkOrANameThatResemblesASecretIsNone(t *testing.T) {
+	const begin = `pem.replace("-----BEGIN` + ` PRIVATE KEY-----", "");`
+	for _, text := range []string{
+		begin + "\n// https://docs.oracle.com/javase/8/docs/api/java/security/spec/PKCS8EncodedKeySpec.html",
+		begin + "\nreturn parsePKCS8PrivateKeyFromPEMBlockOrElse(pem)",
+		"task_live_" + fake(hexDigits, 32), "pnpm_" + fake(mixed, 36), "highs_" + fake(hexDigits, 40),
+	} {
+		if found := firstSecret(t, text); found.name != "" {
+			t.Errorf("%q was taken for %s", text, found.name)
 		}
 	}
 }

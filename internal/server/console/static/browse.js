@@ -144,6 +144,10 @@ function outcome(change) {
 
 const changeAddress = ({ commit, branch }) => `${home}/change/${commit}?${new URLSearchParams({ branch })}`;
 const REVIEWED_COMMITS = 50;
+const EMPTY_FILES = ["e69de29bb2d1d6434b8b29ae775ad8c2e48c5391", "473a0f4c3be8a93681a267e3b1e9a7dcda1185436fe141f7749120a303721813"];
+
+// isShown is false for new content that has no patch. One NUL, or the change's own attributes, can make a script pass for binary.
+const isShown = ({ patch, sha, previous_sha }) => Boolean(patch) || sha === previous_sha || EMPTY_FILES.includes(sha);
 
 // review shows one version of a change, and is never redrawn. Only here can it be approved, and only if all of it is shown.
 async function review() {
@@ -167,12 +171,12 @@ async function review() {
       parts.push(note("This merge differs from its parent ", commitLink(parent.sha), " as follows."), ...diff(files));
     }
   }
-  isWhole &&= shown.every((file) => file.patch || !file.changes);
+  isWhole &&= shown.every(isShown);
 
   const button = element("button", { class: "approve" }, `Approve ${change.commits.length === 1 ? "this commit" : `these ${change.commits.length} commits`}`);
   button.onclick = () => post(at("/approvals"), { commits: change.commits })
     .then(({ body }) => button.replaceWith(note("Approved."), outcome(body)), (error) => alert(error.message));
-  const offer = isWhole ? button : note("This change is too large to show whole. Fetch it, and approve it with coppice queue approve.");
+  const offer = isWhole ? button : note("This change is too large to show whole, or has binary files. Fetch it, and approve it with coppice queue approve.");
   return [...heading, ...parts, change.may_approve ? offer : ""];
 }
 
