@@ -7,6 +7,8 @@ Coppice had refused one of them, so it was then on neither side. The source also
 
 **Cause.** `Revival` runs `git fetch` in the source to read the dropped tips. It diverts the objects, but not the refs, and `--no-tags` does not turn `fetch.pruneTags` off.
 
-**Still open.** No fix has been tried. Fetch in a scratch repository that borrows the source's objects, so that no setting can change the source.
+**Fix.** It fetches in a scratch repository that borrows the source's objects. `--no-prune` alone would leave other settings that write refs, such as `fetch.bundleURI`.
 
-**Test.** [The script](../../test/bugs/import-prunes-the-tags-of-its-source.sh).
+**Cost.** One `git init` for each such branch. The fetch lacks the source's own settings, such as a proxy. If it fails, the branch is held.
+
+**Test.** `import-only-reads-its-source.txtar`.

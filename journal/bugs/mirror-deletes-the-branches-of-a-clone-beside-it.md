@@ -8,6 +8,6 @@
 
 **Fix.** An import's ref [needs an agreement](mirror-of-upstream-deletes-a-forks-branches.md). Two mirrors clashed likewise, so a place now tells `app` from an `app.git` that exists beside it, and one SSH user's home from another's.
 
-**Cost.** The default name of such a mirror changes. It takes over the refs of its former name as it does an import's, and walks their history once.
+**Cost.** The default name of such a mirror changes. It takes over the refs of its former name as it does an import's, and [keeps its agreements](mirror-forgets-its-agreements.md).
 
 **Test.** `mirror-takes-over-from-an-import.txtar`, `TestRepositoriesWithLikeNamesAreTwoPlaces`.

@@ -10,6 +10,9 @@
 **Cause.** Agreements lie under a hash of the remote's `place`. That now has the SSH user, and a mark that depends on whether the other folder exists. Only `isOwn` knows the former place.
 With no agreement, a ref that was made here and is ahead passes for new work. The notes of `--skip-lfs` lie under the same hash, which was not tried.
 
-**Still open.** No fix has been tried. Let a place depend on the address alone, and take a ref to be in doubt while only the former place has an agreement on it.
+**Fix.** Agreements and notes lie under 0.5's place again, which depends on the address alone. The mirror's user name keeps the finer place, or a mirror of `app.git` would delete what a mirror of `app` had brought.
 
-**Tests.** Scripts for [the upgrade](../../test/bugs/upgraded-mirror-forgets-its-agreements.sh) and [the copy](../../test/bugs/mirror-forgets-its-agreements-beside-a-copy.sh).
+**Cost.** Like places share their agreements, as in 0.5. So while `app.git` exists, a mirror of `app` forces and deletes no ref that was last moved under the name of `app.git`, unless `--as` gives that name.
+A mirror of one SSH user's home still takes over the refs that 0.5 mirrored from the same path in another's.
+
+**Tests.** `mirror-beside-a-copy.txtar`, `TestAgreementsLieWhereEarlierReleasesPutThem`.

@@ -63,7 +63,9 @@ func (w watchdog) Write(p []byte) (int, error) {
 // Fetch gets the objects of some refspecs, and nothing else. It tries again after a silence, and with more patience, since Git is
 // also silent while it checks a huge history.
 func (s *Source) Fetch(ctx context.Context, env []string, refspecs string, args ...string) error {
-	args = append([]string{"fetch", "--stdin", "--no-tags", "--no-write-fetch-head", "--no-auto-gc", "--no-recurse-submodules"}, args...)
+	args = append([]string{
+		"fetch", "--stdin", "--no-tags", "--no-prune", "--no-write-fetch-head", "--no-auto-gc", "--no-recurse-submodules",
+	}, args...)
 	for patience := MaxSilence / 2; ; patience *= 2 {
 		if _, err := s.Talk(ctx, patience, env, refspecs, args...); !errors.Is(err, ErrSilent) || patience > time.Hour {
 			return err

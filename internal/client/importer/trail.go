@@ -117,7 +117,7 @@ func (t Target) Revival(ctx context.Context, source *Source, u protocol.Update, 
 		return Revival{}, err
 	}
 	defer os.RemoveAll(dir)
-	borrowing, err := source.divertObjects(ctx, dir)
+	scratch, err := source.borrower(ctx, dir)
 	if err != nil {
 		return Revival{}, err
 	}
@@ -125,7 +125,7 @@ func (t Target) Revival(ctx context.Context, source *Source, u protocol.Update, 
 	if err != nil {
 		return Revival{}, err
 	}
-	if err := source.Fetch(ctx, append(env, borrowing...), revisions(dropped, nil), t.URL+"/~"); err != nil {
+	if err := scratch.Fetch(ctx, env, revisions(dropped, nil), t.URL+"/~"); err != nil {
 		return Revival{}, fmt.Errorf("%w: %w", ErrDroppedUnread, err)
 	}
 	// The old tip is the only latest commit that the new one shares with them all, unless it brings some back.
@@ -133,22 +133,20 @@ func (t Target) Revival(ctx context.Context, source *Source, u protocol.Update, 
 	for _, tip := range dropped {
 		args = append(args, tip.String())
 	}
-	shared, err := parseIDs(source.Git(ctx, borrowing, "", args...))
+	shared, err := parseIDs(scratch.Git(ctx, nil, "", args...))
 	isMerged := slices.Contains(shared, u.Old)
 	return Revival{slices.DeleteFunc(shared, func(id object.ID) bool { return id == u.Old }), isMerged}, err
 }
 
-// divertObjects returns the variables with which Git reads the source's objects, and writes new ones only to a folder.
-func (s *Source) divertObjects(ctx context.Context, dir string) ([]string, error) {
+// borrower makes a repository that reads the source's objects. With some settings, a fetch in the source would change its refs.
+func (s *Source) borrower(ctx context.Context, dir string) (*Source, error) {
 	own, err := s.Git(ctx, nil, "", "rev-parse", "--path-format=absolute", "--git-path", "objects")
 	if err != nil {
 		return nil, err
 	}
-	if dir, err = filepath.Abs(dir); err != nil {
+	scratch, err := Create(ctx, dir, s.Format)
+	if err != nil {
 		return nil, err
 	}
-	if err := os.Mkdir(filepath.Join(dir, "info"), 0o700); err != nil {
-		return nil, err
-	}
-	return []string{"GIT_OBJECT_DIRECTORY=" + dir}, os.WriteFile(filepath.Join(dir, "info", "alternates"), []byte(own[0]+"\n"), 0o600)
+	return scratch, os.WriteFile(filepath.Join(dir, "objects", "info", "alternates"), []byte(own[0]+"\n"), 0o600)
 }

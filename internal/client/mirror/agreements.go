@@ -22,7 +22,10 @@ import (
 
 const agreementsPath = "/agreements/"
 
-func (r *round) agreements(kind string) string { return agreementsPath + r.remote.user(kind) }
+// agreements goes by the rough place, which depends on the address alone. A mirror that lost them would undo rewinds.
+func (r *round) agreements(kind string) string {
+	return agreementsPath + remote{place: r.remote.rough}.user(kind)
+}
 
 // readAgreements must come before the listings. Beside a newer agreement, which a rival mirror may make, an old tip would pass for a move.
 func (r *round) readAgreements(ctx context.Context) error {

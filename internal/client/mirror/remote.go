@@ -99,8 +99,12 @@ func besideNamesake(path string) string {
 	if absent != nil || namesakeAbsent != nil {
 		return ""
 	}
-	return "/.git"
+	return namesakeMark
 }
+
+const namesakeMark = "/.git"
+
+func (r remote) hasNamesake() bool { return r.place == r.rough+namesakeMark }
 
 // user is the name under which a command pushes the remote's refs here. It tells them from those of any other server.
 func (r remote) user(command string) string {

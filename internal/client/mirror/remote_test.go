@@ -63,3 +63,13 @@ func TestRepositoriesWithLikeNamesAreTwoPlaces(t *testing.T) {
 		}
 	}
 }
+
+func TestAgreementsLieWhereEarlierReleasesPutThem(t *testing.T) {
+	for typed, place := range map[string]string{"ann@example.com:app.git": "example.com/app", "ssh://ann@example.com/~/app": "example.com/~/app"} {
+		other, _ := parseRemote(typed)
+		r, want := &round{Mirror: &Mirror{remote: other}}, agreementsPath+remote{place: place}.user(defaultUser)
+		if got := r.agreements(defaultUser); got != want {
+			t.Errorf("the agreements with %s lie at %s, not %s", typed, got, want)
+		}
+	}
+}

@@ -102,7 +102,8 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 	isImported := byAnImport.MatchString(record.Creator)
 	d.followed = r.isOwn(record.Creator) || d.existsThere && (d.isTrunk || isImported)
 	d.madeHere = record.Creator != "" && !r.isOwn(record.Creator) && !isImported
-	isAgreed := d.stillHere && !d.inDoubt
+	mayBeTheNamesakes := r.remote.hasNamesake() && !r.isOwnImport(record.Pusher) // The two folders share their agreements.
+	isAgreed := d.stillHere && !d.inDoubt && !mayBeTheNamesakes
 	d.unconfirmed = d.mirrored && !d.madeHere && !isAgreed && !r.isNamed(record.Pusher)
 	switch {
 	case d.mirrored:
