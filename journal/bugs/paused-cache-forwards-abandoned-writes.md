@@ -6,6 +6,8 @@
 
 **Cause.** A node asks whether its client has left, but its client is the cache. The cache forwards what it has read, and hears of the close a moment later, when home may have asked already.
 
-**Still open.** No fix has been tried. Have the cache ask the same of its own client, before it sends the last byte of a write. A paused HAProxy did no harm in six tries, and nginx was not tried.
+**Fix.** The cache asks the same of its own client, as a request begins and after each read of its body, and withholds the rest if the client has left. That costs one poll each time.
 
-**Test.** [The script](../../test/bugs/paused-cache-forwards-abandoned-writes.sh).
+**What is left.** A write that the pause catches between that question and its sending is [one whose close is lost](push-outlives-a-lost-close.md). A paused HAProxy or nginx was not tried.
+
+**Test.** `TestAWriteWhoseClientHasLeftIsNotSentHome`.

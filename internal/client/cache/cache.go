@@ -25,6 +25,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/recipe"
+	"coppice.dev/coppice/internal/support/express"
 )
 
 const (
@@ -88,6 +89,9 @@ func (c *Cache) Serve(ctx context.Context, listener net.Listener, certificate *t
 		listener = tls.NewListener(listener, &tls.Config{GetCertificate: certificate.GetCertificate, MinVersion: certificate.MinVersion})
 	}
 	server := &http.Server{Handler: c, ReadHeaderTimeout: headerTimeout, IdleTimeout: stallLimit, ErrorLog: c.proxy.ErrorLog}
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, socketKey{}, express.Socket(conn))
+	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {
@@ -107,7 +111,11 @@ func (c *Cache) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, "ok")
 		return
 	}
-	client := &client{ResponseWriter: w, body: r.Body, control: http.NewResponseController(w)}
+	socket, _ := r.Context().Value(socketKey{}).(net.Conn)
+	if gateway.HasHungUp(socket) {
+		panic(http.ErrAbortHandler)
+	}
+	client := &client{ResponseWriter: w, socket: socket, body: r.Body, control: http.NewResponseController(w)}
 	ctx := context.WithValue(r.Context(), clientKey{}, client)
 	if postsTo(r, serviceFetch) {
 		room, recipeBytes := c.parts.disk.reserve()

@@ -1,10 +1,14 @@
 package cache
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/server/gateway"
 )
 
 // client is both directions of a request, which fail if the client stalls. While the request is open at home, home alone
@@ -12,6 +16,7 @@ import (
 type client struct {
 	http.ResponseWriter
 	control *http.ResponseController
+	socket  net.Conn
 	// reading is held over each read, since the proxy may still be in one when explain takes over.
 	reading sync.Mutex
 	body    io.Reader
@@ -20,7 +25,10 @@ type client struct {
 	isReading, isAtHome bool
 }
 
-type clientKey struct{}
+type (
+	clientKey struct{}
+	socketKey struct{}
+)
 
 // change alters what the deadline of a read depends on. The deadline also binds a read that is under way.
 func (c *client) change(flag *bool, to bool) {
@@ -42,12 +50,18 @@ func (c *client) leaveToHome() (takeBack func()) {
 	return sync.OnceFunc(func() { c.change(&c.isAtHome, false) })
 }
 
+// Read withholds what a client sent before it left. Home sees only the cache's connection, so after a pause it would carry out
+// a write that has long been given up, before the cache had read as far as the close.
 func (c *client) Read(p []byte) (int, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	c.change(&c.isReading, true)
 	defer c.change(&c.isReading, false)
-	return c.body.Read(p)
+	n, err := c.body.Read(p)
+	if gateway.HasHungUp(c.socket) {
+		return 0, context.Canceled
+	}
+	return n, err
 }
 
 // Close leaves the body to the server.

@@ -8,8 +8,8 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 )
 
-// HasHungUp reports whether a request's client has closed its connection.
-func HasHungUp(r *http.Request) bool { return hasHungUp(connOf(r.Context())) }
+// RequestHasHungUp reports whether a request's client has closed its connection.
+func RequestHasHungUp(r *http.Request) bool { return HasHungUp(connOf(r.Context())) }
 
 // ShareOpenRequests sets how much memory one credential's open requests may count as.
 func (g *Gateway) ShareOpenRequests(bytes int64) { g.admission.open.Most = bytes }

@@ -102,7 +102,7 @@ func awaitHandshake(ctx context.Context, seat *lobby.Seat, who admit.Caller, sta
 	if err := admit.Cores.Handshake(ctx, who, stage); err != nil {
 		return err
 	}
-	if time.Since(began) > recheckInterval && hasHungUp(seat.Conn) {
+	if time.Since(began) > recheckInterval && HasHungUp(seat.Conn) {
 		return net.ErrClosed
 	}
 	return seat.Conn.SetDeadline(time.Now().Add(timeout))

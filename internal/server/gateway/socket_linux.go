@@ -20,8 +20,8 @@ func setOption(socket any, option, value int) {
 	_ = withDescriptor(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, option, value) })
 }
 
-// hasHungUp reports whether the client has closed a connection, even if some of what it sent is still unread.
-func hasHungUp(conn net.Conn) (gone bool) {
+// HasHungUp reports whether the client has closed a connection, even if some of what it sent is still unread.
+func HasHungUp(conn net.Conn) (gone bool) {
 	err := withDescriptor(conn, func(fd int) {
 		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
 		gone = ready > 0

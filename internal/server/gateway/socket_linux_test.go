@@ -187,7 +187,7 @@ func fetchThatWaits(t *testing.T, wait func(*http.Request)) (_ net.Conn, want st
 // The kernels hold megabytes of each request that waits, and deliver them though its client has left.
 func TestWhatAClientHasLeftBehindIsNotRead(t *testing.T) {
 	conn, want, read := fetchThatWaits(t, func(r *http.Request) {
-		for !gateway.HasHungUp(r) {
+		for !gateway.RequestHasHungUp(r) {
 			time.Sleep(time.Millisecond)
 		}
 	})

@@ -4,8 +4,8 @@ package gateway
 
 import "net"
 
-// hasHungUp cannot tell here, so a client is missed only once all that it sent has been read.
-func hasHungUp(net.Conn) bool { return false }
+// HasHungUp cannot tell here, so a client is missed only once all that it sent has been read.
+func HasHungUp(net.Conn) bool { return false }
 
 func isHeldUp(net.Conn) bool { return false }
 

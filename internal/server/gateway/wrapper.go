@@ -118,7 +118,7 @@ func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc, spent 
 
 // abandoned returns an error if the request's client has left, or its credential has been revoked.
 func (c *Call) abandoned(ctx context.Context) error {
-	if hasHungUp(connOf(ctx)) {
+	if HasHungUp(connOf(ctx)) {
 		return context.Canceled
 	}
 	return c.revoked()
@@ -129,7 +129,7 @@ func (c *Call) abandoned(ctx context.Context) error {
 // A write asks after it has read what it will replace, and then swaps on what it read. Whatever the user does after leaving
 // changes that, so a node that is paused anywhere, for any time, cannot undo it.
 func (c *Call) Awaited() error {
-	if hasHungUp(c.conn) {
+	if HasHungUp(c.conn) {
 		return context.Canceled
 	}
 	return nil
