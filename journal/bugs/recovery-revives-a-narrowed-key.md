@@ -6,6 +6,6 @@
 
 **Cause.** `revocationsNotIn` passes over an epitaph if the returning node has any record with its id, which it takes for one that a backup put back. A key that is added again has the same id. By reading, so has a trust.
 
-**Still open.** No fix has been tried. Pass over the epitaph only if that record is the same issue.
+**Fix.** The epitaph is passed over only if that record is the same issue. The key is then revoked. Its narrower issue was lost with the recovery, and must be added again.
 
-**Test.** [The script](../../test/bugs/recovery-revives-a-narrowed-key.sh).
+**Test.** `TestARevocationIsMadeAgainThoughItsKeyWasAddedAnew`.

@@ -108,8 +108,10 @@ func revocationsNotIn(m *replica, ring auth.Keyring, records []*auth.Credential)
 		}
 	}
 	for _, c := range m.credentialsWhere(func(c *auth.Credential) bool { return c.Kind != auth.KindRevocation }) {
-		// One that stands beside its own epitaph was put back on purpose, from a backup.
-		if issue := c.Issue(); issue.HasEpitaph(ring) && !issue.HasEpitaph(m) && ring.Credential(c.ID) == nil {
+		// One that stands beside its own epitaph was put back on purpose, from a backup. One that was added anew only shares its ID.
+		issue, standing := c.Issue(), ring.Credential(c.ID)
+		isPutBack := standing != nil && standing.Issue().Is(issue)
+		if issue.HasEpitaph(ring) && !issue.HasEpitaph(m) && !isPutBack {
 			needed, revived = append(needed, ring.Credential(c.Epitaph().ID)), append(revived, c)
 		}
 	}

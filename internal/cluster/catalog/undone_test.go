@@ -52,6 +52,26 @@ func TestRevocationsThatARecoveryUndidAreMadeAgainWhenTheirNodeReturns(t *testin
 	grouptest.Await(t, "the last revocation", func() bool { return survivor.Credential(first.ID) == nil && witness.follower.undone.all() == nil })
 }
 
+func TestARevocationIsMadeAgainThoughItsKeyWasAddedAnew(t *testing.T) {
+	wide := auth.NewToken("key", "key", auth.Grant{Access: auth.Write})
+	epitaph, narrow := wide.Epitaph(), wide
+	narrow.Access, narrow.Created = auth.Read, epitaph.Created.Add(time.Second)
+	having := func(rows ...row) *replica {
+		c := NewMemory(cluster.State{})
+		must(c.propose(t.Context(), proposal{Rows: rows}))
+		return c.replica
+	}
+	for name, c := range map[string]struct {
+		stands auth.Credential
+		owed   int
+	}{"added anew": {narrow, 1}, "put back from a backup": {wide, 0}} {
+		returned := having(credentialRow(epitaph), credentialRow(c.stands))
+		if needed, revived := revocationsNotIn(having(credentialRow(wide)), returned, nil); len(needed) != c.owed || len(revived) != c.owed {
+			t.Errorf("if the key was %s, %v are needed for %v", name, needed, revived)
+		}
+	}
+}
+
 func TestReadersEpitaphsPushOutNoWriters(t *testing.T) {
 	c := NewMemory(cluster.State{})
 	writer := auth.NewToken("writer", "writer", auth.Grant{Access: auth.Write})
