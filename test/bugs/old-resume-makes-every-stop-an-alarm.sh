@@ -1,6 +1,6 @@
 #!/bin/bash
-# Title: Once a cluster has ever been resumed, `status` says of any node that is stopped that it "may have pushes that a resume went on without", and no deleted repository is purged.
-# Class: broken promise (a false alarm, and space that does not come back)
+# Title: Once a cluster has ever been resumed, no deleted repository is purged while any of a group's voters is stopped.
+# Class: broken promise (space that does not come back)
 # Takes: an ordinary fault: one sound `resume`, whose missing node has long been back, and then any node that is down
 # Promise: docs/operators.md holds purges only until "the missing machine" answers; B16, the cluster does not wait for what it can do without.
 # Shows: n0 and n1 are resumed, n2 returns, and all is healthy. Then n0, which took part in the resume, is stopped. The advice names it, and a deleted repository stays

@@ -44,7 +44,7 @@ func (a *Agent) AnyMayHaveForked(ctx context.Context) bool {
 	return found.Load()
 }
 
-// adviseOnHolds says what MayHaveForked costs, and how to end that.
+// adviseOnHolds says what MayHaveForked costs, and how to end that. Nothing records which nodes a resume went on without.
 func adviseOnHolds(state *cluster.State, status Status) (advice []string) {
 	if !slices.ContainsFunc(status.Groups, func(g GroupStatus) bool { return g.wasResumed }) {
 		return nil
@@ -53,8 +53,9 @@ func adviseOnHolds(state *cluster.State, status Status) (advice []string) {
 		node := state.Nodes[listed.ID]
 		isSilent := listed.State == "unreachable" || listed.State == "dead"
 		if isSilent && node.Roles.Has(cluster.RoleRefs) && !node.Leaving {
-			advice = append(advice, fmt.Sprintf("%s may have pushes that a resume went on without. Until it answers, packs that only it "+
-				"may name are kept, no slots move, and no deleted repository is purged. "+
+			advice = append(advice, fmt.Sprintf("%s does not answer, and this cluster was once resumed. Until it answers, unused packs may "+
+				"be kept, and moves of slots and purges of deleted repositories may wait, in case it has pushes that the resume went on "+
+				"without. It has none if it took part in every resume, or if the cluster has been healthy with it since. "+
 				"If it is gone for good, run `coppice node remove %[1]s`.", node.Name))
 		}
 	}

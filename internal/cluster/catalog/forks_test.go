@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,15 @@ func TestOnlyAnOperatorGivesUpWhatADeadNodeMayHaveOfAResumedShard(t *testing.T) 
 		if advice := adviseOnHolds(state, status); len(advice) != c.held {
 			t.Errorf("if %s, the advice is %q", name, advice)
 		}
+	}
+}
+
+func TestTheAdviceOnHoldsDoesNotTakeEverySilentNodeForTheMissingOne(t *testing.T) {
+	node := cluster.Node{Name: "n0", Roles: cluster.RoleRefs}
+	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{0: node}}
+	advice := adviseOnHolds(state, Status{Nodes: []NodeStatus{nodeStatus(node, nil)}, Groups: []GroupStatus{{wasResumed: true}}})
+	if len(advice) != 1 || strings.Contains(advice[0], "n0 may have pushes") || !strings.Contains(advice[0], "none if it took part") {
+		t.Errorf("the advice is %q", advice)
 	}
 }
 
