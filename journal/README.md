@@ -223,6 +223,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [fault-runs-for-0.5](fault-runs-for-0.5.md): The fault runs after the index went, and why disasters were slow to mend.
 - [fault-runs](fault-runs.md): Earlier fault runs, and the first bugs that they found.
 - [fault-checker](fault-checker.md): Making the fault checker able to fail, and able to finish.
+- [leases-on-cores](leases-on-cores.md): Why each test's cluster leases its cores, and what a failure keeps.
 - [simulation](simulation.md): Whole clusters on a simulated clock and network.
 - [ordinary-requests](ordinary-requests.md): Judging requests that fail, on a machine where any one may.
 - [unanswered-writes](unanswered-writes.md): What the fault checker counts as a write with no answer.

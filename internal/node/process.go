@@ -15,7 +15,7 @@ import (
 )
 
 // nextRelease is the release that this source leads up to.
-const nextRelease = "v0.5.0"
+const nextRelease = "v0.6.0"
 
 // version is set by the release build.
 var version string

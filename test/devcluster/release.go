@@ -7,12 +7,13 @@ import (
 	"path/filepath"
 )
 
-// These are the commits of the releases 0.1 to 0.4.
+// These are the commits of the releases 0.1 to 0.5.
 const (
 	Release1 = "bd82da2"
 	Release2 = "2f65cbc"
 	Release3 = "065f5527"
 	Release4 = "48e27d9f"
+	Release5 = "c794797d"
 )
 
 // ReleaseBinary returns the path of an earlier release. The first call builds it from that commit of this repository.

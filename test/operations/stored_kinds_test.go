@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
@@ -160,9 +161,28 @@ type stocked struct {
 	receiver *receiver
 	// early and late are pushes that have begun. The first go on as the operation does, and the others after it.
 	early, late []*heldPush
+	users       sync.Map
 }
 
-func (s *stocked) url(user string) string { return s.GitURL(0, user, s.repo) }
+func (s *stocked) url(user string) string {
+	s.users.Store(user, true)
+	return s.GitURL(0, user, s.repo)
+}
+
+// hearOfLostNames has each user list the refs after a recovery. That fails, once, for those who may have lost a name.
+func (s *stocked) hearOfLostNames() {
+	git, told := gittest.New(s.t), 0
+	for user := range s.users.Range {
+		if _, err := git.Try(nil, "ls-remote", s.url(user.(string))); err != nil {
+			if told++; !strings.Contains(err.Error(), "This server lost some disks") {
+				s.t.Fatal(err)
+			}
+		}
+	}
+	if told == 0 {
+		s.t.Error("no one was told that names may be lost")
+	}
+}
 
 func (s *stocked) checkOut(user string) *gittest.Repo {
 	r := gittest.New(s.t)

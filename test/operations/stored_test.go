@@ -61,6 +61,7 @@ func TestEveryKindOfStateOutlastsEveryOperation(t *testing.T) {
 			s.raceEarlyPushes("recover", "--accept-loss")
 			s.restart(s.Nodes[1:]...)
 			s.awaitStatus("health", healthy)
+			s.hearOfLostNames()
 		}},
 		"a move of slots": {[]string{"--nodes=5", "--drain=0s"}, nil, func(s *stocked) {
 			s.holdPushes()

@@ -19,7 +19,7 @@ func main() {
 			return err
 		})
 	}
-	for _, commit := range []string{devcluster.Release1, devcluster.Release2, devcluster.Release3, devcluster.Release4} {
+	for _, commit := range []string{devcluster.Release1, devcluster.Release2, devcluster.Release3, devcluster.Release4, devcluster.Release5} {
 		builds.Go(func() error {
 			_, err := devcluster.ReleaseBinary(commit)
 			return err
