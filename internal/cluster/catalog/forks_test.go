@@ -126,9 +126,10 @@ func TestAShardOfAnotherHistoryIsNotMarkedAsFounded(t *testing.T) {
 		grouptest.Await(t, "a leader", func() bool { return c.memberReports(t.Context(), id).Leader() != "" })
 	}
 	kept := c.State().Shards[1]
-	c.Catalog = &Catalog{replica: c.replica, secrets: c.secrets, origin: interposed{c.follower, sync.OnceFunc(func() {
+	raced := &Catalog{replica: c.replica, secrets: c.secrets, origin: interposed{c.follower, sync.OnceFunc(func() {
 		must(c.follower.commit(t.Context(), proposal{Stamp: "kept", Rows: []row{{Key: shardPrefix + "2"}, {Key: shardPrefix + "3"}}}))
 	})}}
+	c.Agent = &Agent{Catalog: raced, cfg: c.cfg, follower: c.follower} // The node's own is running.
 	grouptest.Await(t, "a shard to be founded", func() bool { return c.markFounded(t.Context()) == nil && c.State().Shards[kept.ID].Founded })
 	if shards := c.State().Shards; len(shards) != 1 {
 		t.Errorf("the shards are %v", shards)
