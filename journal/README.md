@@ -234,6 +234,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [second-reading-of-forks-and-the-queue](second-reading-of-forks-and-the-queue.md): The same for forks and the merge queue, and a rolling upgrade from 0.5.
 - [second-reading-of-listings-and-overload](second-reading-of-listings-and-overload.md): Verdicts on the tests that changed with 0.6's listings, admission, cache and mirror.
 - [runs-for-0.5](runs-for-0.5.md): The checks of the first fixes for 0.5, and those that failed.
+- [runs-for-0.6](runs-for-0.6.md): The checks of the first fixes for 0.6, and those that failed.
 - [last-checks-for-0.5](last-checks-for-0.5.md): The checks from outside of the last work on 0.5, and what they found.
 - [written-once](written-once.md): Looking for dead and repeated code, and finding little.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.

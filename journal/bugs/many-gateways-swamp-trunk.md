@@ -20,4 +20,5 @@ A listing that cannot be refreshed through its aggregator falls back in the same
 
 **What is left.** We paused trunk's members for 3 s, under 120 gateways, on links with a fifth to spare. In 0.5, requests still took 6 s twenty seconds later, and dozens showed a ref as unreadable. Now no request that began a second
 after the pause did, and in four runs all was as before within 9 s. But 1 to 15 of those requests failed in each. Further changes to searches and pings followed, which were run only on a machine so starved that the links were set
-40% narrower. There the shard took 18 s or more to recover. So the limit of 200 gateways stays until a run on a quiet machine shows better.
+40% narrower. There the shard took 18 s or more to recover. One run on a quiet machine then passed: all was as before 9 s after the pause began, and no later request failed or showed such a ref.
+The limit of 200 gateways stays until 1,000 have been tried.

@@ -30,18 +30,29 @@ func (l waking) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wakingConn{conn.(*net.TCPConn), l.over}, nil
+	return wakingConn{conn.(*net.TCPConn), l.over, new(atomic.Bool)}, nil
 }
 
 type wakingConn struct {
 	*net.TCPConn
 	over <-chan struct{}
+	// aborted is set while the server is ending a read, which it waits for.
+	aborted *atomic.Bool
+}
+
+func (c wakingConn) SetReadDeadline(at time.Time) error {
+	c.aborted.Store(!at.IsZero() && at.Before(time.Now()))
+	return c.TCPConn.SetReadDeadline(at)
 }
 
 func (c wakingConn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	if errors.Is(err, io.EOF) {
-		<-c.over
+	for errors.Is(err, io.EOF) && !c.aborted.Load() {
+		select {
+		case <-c.over:
+			return n, err
+		case <-time.After(time.Millisecond):
+		}
 	}
 	for bytes.Contains(p[:n], []byte(lastWords)) && !gateway.HasHungUp(c.TCPConn) {
 		time.Sleep(time.Millisecond)

@@ -1,0 +1,41 @@
+# The checks of the first fixes for 0.6
+
+Several models shared one machine of 32 cores, at loads of 100 to 240, so times mean little here.
+
+## The scripts that show bugs
+
+There were 292, of which 107 showed their bug in 0.5. All ran on the server of 42f556cd, 24 at a time, with a limit of 400 s in place of their own 900.
+
+| | Passed | Still show their bug | Could not tell |
+|---|---|---|---|
+| The 107 | 100 | 7, all broken promises, and all in the known issues | |
+| The 185 older ones | 183 | | 2, which outlasted that limit. One takes 11 minutes by design, and the other is bound by Git's own work, with 0.5 too. |
+
+The one of 126 nodes ran by itself, and passed. It had failed on the busy machine. The one of a leader behind a narrow link passed here, and in only four of eight runs before, so it stays a known issue.
+
+## Testing from outside
+
+Three models tested the core, the clients and the operator's tools, and found 18 bugs, six of them losses. One kept a record of 41,881 acknowledged pushes under 336 faults, 185 of them power cuts that tore
+unflushed writes. It broke none of the 20 promises that it judged. Ten of its 14 runs were of 0.5, and its checks were not shown to be able to fail.
+
+Three more then tried to break the fixes, and found 13 bugs, two of them losses. Seven were caused by the fixes, as two of the first 18 had been. No one has yet tried to break the fixes of those 13,
+nor the work on compaction, unreadable tables, slow leaders and name servers.
+
+Their verdicts on changed tests are in the three entries named `second-reading-of-`. These changes came later, and have had no second reader:
+
+- `TestEveryKindOfStateOutlastsEveryOperation/recover` has each user hear the notice of lost names before it checks.
+- The last step of `mirror-takes-over-from-an-import.txtar` expects trunk to be held.
+- The two mends of new tests below, and the marks that came off two tests of stalling leaders.
+
+## Runs of the suite that failed
+
+| Run | What failed | Cause |
+|---|---|---|
+| The end-to-end tests, on 16 cores | Nothing ended | [The first leases deadlocked](leases-on-cores.md). |
+| The same, with a small share of the busy machine | `first-push-names-trunk`, `crowd` and `TestChecksOfCredentialsHoldForChangesMadeAtOnce` | We stopped the run, and lost their messages. The first had waited 1.2 s for a core, and its neighbours 2.8 s. All passed with a larger share. Starvation is inferred. |
+| The same, with most of the machine | `TestEveryKindOfStateOutlastsEveryOperation/recover` | A listing now fails once after a recovery, on purpose. |
+| The unit tests | Eleven tests of the catalog | One new test had a data race: it replaced a running agent's catalog. |
+| The cache's tests, with the race detector | They hung | A new test's connection ignored the deadline by which Go's server ends a read. The mended test passed 300 times. |
+| One run of `fetch`, and one of `api` | The removal of a temporary folder; a message that was cut off | Git 2.56's background maintenance did the like later, and is now off in tests. That these were the same is inferred. |
+
+`make faults`, `make promises` and `make differential` were not run. The checkers of six-node clusters may take the new refusals for broken promises.
