@@ -148,3 +148,8 @@ These followed on the same cluster, once each.
 - **Landings miss when a node is frozen or killed:** 14, 17 and 13 in a run, and none in 0.4. Each was shown no commit that its clone had. By reading, the note of a fetch is now in one node's cache, where the index had three copies.
   The generator knows trunk only from the start of its run, so it calls that a miss. A full clone has an older sample, and resends at most twice what it is behind.
 - **The cache** took a fetch with nothing new from three long trips to one, a push from three to two, and a fetch after it from four to two. 200 cold clones of 16 MB at once were all right, and moved 17.7 MB.
+
+## For 0.6
+
+**The questions.** The bound on overload has never run on separate machines, and one machine cannot carry the whole target beside its generator. With that bound, where does a unit's time go on 24 machines of four cores,
+on both loads, and how far is that from 0.5 and the floor on the same machines? After the work on speed: is the p99 level for 15 minutes, and what does one machine at half speed cost?
