@@ -16,8 +16,10 @@ ONLY           ?= twenty-four nine six-machines five-replicas bucket three usual
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
 
+OVERLAY := bin/tools/mended-go/overlay.json
+RACE    := -race -overlay=$(OVERLAY)
 # End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
-RACE_TEST := GORACE=atexit_sleep_ms=0 go test -race -count=1 -timeout=60m
+RACE_TEST := GORACE=atexit_sleep_ms=0 go test $(RACE) -count=1 -timeout=60m
 # Most packages run a test for each core that they see, so each is shown only its share. Clusters lease their cores besides.
 SHARED_TEST := GOMAXPROCS=$(shell echo $$(($(CORES) / $(PACKAGES_AT_ONCE)))) $(RACE_TEST) -p $(PACKAGES_AT_ONCE)
 # The SERIAL ones are long but use one core, so they run beside the others, in two halves. The LONGEST start first.
@@ -28,14 +30,15 @@ LONGEST := $(addprefix test/,operations faults attacks differential)
 export COPPICE_FAILURES := $(abspath bin/failures)
 
 test: lint programs ## Lint, then run every test with the race detector.
-	go list -race -export -test ./... >/dev/null # These two compile on every core, so no test runs beside them.
-	go run -race ./test/devcluster/prebuild
+	scripts/mend-go $(dir $(OVERLAY))
+	go list $(RACE) -export -test ./... >/dev/null # These two compile on every core, so no test runs beside them.
+	go run $(RACE) ./test/devcluster/prebuild
 	rm -rf bin/failures
 	bash -o pipefail -c '$(MAKE) test-stages 2>&1 | tee bin/test.log' || { $(MAKE) -s test-summary; exit 1; }
 
 # Output is often kept only by its end, so that says what failed, and why.
 test-summary:
-	echo; echo 'In short:'; grep -E '^ *--- FAIL|^FAIL.|^panic: ' bin/test.log | head -40
+	echo; echo 'In short:'; grep -E '^ *--- FAIL|^FAIL.|^panic: |^fatal error: |^SIG[A-Z]+: |^ThreadSanitizer: ' bin/test.log | head -40
 	cat bin/failures/*/summary 2>/dev/null | tail -40
 
 test-stages:
