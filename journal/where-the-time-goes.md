@@ -153,3 +153,29 @@ These followed on the same cluster, once each.
 
 **The questions.** The bound on overload has never run on separate machines, and one machine cannot carry the whole target beside its generator. With that bound, where does a unit's time go on 24 machines of four cores,
 on both loads, and how far is that from 0.5 and the floor on the same machines? After the work on speed: is the p99 level for 15 minutes, and what does one machine at half speed cost?
+
+### With the bound on overload, before the work on speed
+
+The build was `d1a04064`, with the default grace period and the method above. Each column is one run on one set of machines. The limit is still about 12 ms by count, and the floor by trial.
+
+| | The floor, 40 s | The whole target, 4 minutes | An ordinary day at half, 90 s |
+|---|---|---|---|
+| A typical push; the slowest 1%, ms | 37; 361 | 147 to 213; 1,179 to 1,439\* | 73; 618 |
+| Pushes missed | 0 | 818 of 600,000\* | 0 |
+| Cores of 96: computing; in system calls | 11; 11 | 28; 12 | 26; 10 |
+| the tunnel, and the rest of the kernel | 23 | 25 | 22 |
+| taken by the hosts; waiting for a disk; idle | 9; 2; 40 | 6; 1; 25 | 5; 1; 32 |
+| Idle cores of four: the median machine; at 90%; the last | 1.7; 1.2; 1.0 | 1.1; 0.7; 0.5 | 1.3; 1.0; 0.7 |
+| A commit, ms, likewise | | 11; 20; 36 | 7; 10; 18 |
+| For a unit: CPU, ms; calls | 7.2; 24 | 13.8; 23 | 23.6; 37 |
+| allocations; their MB | | 7,700; 1.6 | 15,000; 2.9 |
+| Mean at the server, ms: advertisement; the push itself | | 81; 59 | 38; 34 |
+| a fetch's listing; its pack | | 156; 53 | 44; 10 |
+
+\* Over five generators. The sixth was late in its first seconds, when every user fetches trunk. Each of its fetches then asked for a longer stretch of trunk, which filled its own link for 100 s, and it missed 25,088 pushes.
+That is probably the "one generator" of the earlier runs too. Later runs use twelve generators, which warm up at half their rate.
+
+**It no longer collapses.** The misses came in one spell of 20 s, from which it came back by itself under the same load. **The last were last because hosts took 1.5 to 1.8 cores from three machines.** One's commits went from 60 ms to 777
+for 20 s before it lost its lead. Compaction dropped 850,000 keys on each machine within 20 s, and commits hardly showed it.
+
+**Otherwise requests wait for each other's steps.** A listing takes thirteen times a commit. The ordinary day's p99 was 1.4 s for the 50 s after its branches were made, with 4,555 misses in the warm-up, and then 220 ms.
