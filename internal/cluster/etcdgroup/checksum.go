@@ -41,9 +41,9 @@ func isChecksum(sum, place, content []byte) bool {
 	return bytes.Equal(sum, appendChecksum(make([]byte, 0, checksumBytes), place, content))
 }
 
-// withChecksums returns the row that stores a change to a key.
+// withChecksums returns the row that stores a change to a key. It appends to the change.
 func withChecksums(place, key, change []byte) []byte {
-	row := slices.Grow(slices.Clip(change), trailerBytes)
+	row := slices.Grow(change, trailerBytes)
 	row = appendChecksum(append(row, checksumTag...), place, key)
 	return appendChecksum(row, place, row)
 }

@@ -124,6 +124,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	e.interceptElections(how.mark)
 	e.interceptMessages(m, how)
 	e.interceptWrites()
+	e.interceptApplier()
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil

@@ -77,7 +77,8 @@ func (s *checkedStore) Restore(database backend.Backend) error {
 	if s.pace == nil {
 		s.pace = pacerOf(s.WatchableKV)
 	}
-	checked := &checkedBackend{Backend: database, damaged: s.damaged, index: indexAdapter{pace: s.pace, usedBytes: database.SizeInUse}}
+	checked := &checkedBackend{Backend: database, damaged: s.damaged, index: indexAdapter{pace: s.pace}}
+	checked.index.database = checked
 	if err := checked.scan(); err != nil {
 		return err
 	}
@@ -162,7 +163,31 @@ func (b *checkedBackend) fail() error {
 func (b *checkedBackend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
 
 func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
-	return checkedReadTx{b.Backend.ConcurrentReadTx(), b}
+	return checkedReadTx{&lazyReadTx{of: b.Backend}, b}
+}
+
+// lazyReadTx is a concurrent transaction that is opened when it is first read. etcd opens one for each ReadTx that is Lengthy,
+// which has its own. To open that second would copy the write buffer again, and could wait for what waits for the first.
+//
+// A later view of the database is as good, since a row never changes, and no compaction starts while the store is being read.
+type lazyReadTx struct {
+	backend.ReadTx
+	of backend.Backend
+}
+
+func (tx *lazyReadTx) RLock() {}
+
+func (tx *lazyReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, limit int64) (keys, values [][]byte) {
+	if tx.ReadTx == nil {
+		tx.ReadTx = tx.of.ConcurrentReadTx()
+	}
+	return tx.ReadTx.UnsafeRange(bucket, start, end, limit)
+}
+
+func (tx *lazyReadTx) RUnlock() {
+	if tx.ReadTx != nil {
+		tx.ReadTx.RUnlock()
+	}
 }
 
 func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
@@ -227,10 +252,17 @@ func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte
 	if isChanges(bucket) {
 		var change Change
 		_ = change.parse(place, value) // etcd has just encoded it.
-		bucket, value, tx.of.changed = changesBucket, withChecksums(place, change.Key, value), true
-		tx.of.tally.add(place)
+		tx.of.addChange(place, change.Key, slices.Clip(value))
+	} else {
+		tx.BatchTx.UnsafeSeqPut(bucket, place, value)
 	}
-	tx.BatchTx.UnsafeSeqPut(bucket, place, value)
+}
+
+// addChange stores a change to a key, and appends its checksums. The BatchTx must be locked.
+func (b *checkedBackend) addChange(place, key, change []byte) {
+	b.tally.add(place)
+	b.changed = true
+	b.Backend.BatchTx().UnsafeSeqPut(changesBucket, place, withChecksums(place, key, change))
 }
 
 func (tx checkedBatchTx) UnsafeDelete(bucket backend.Bucket, place []byte) {

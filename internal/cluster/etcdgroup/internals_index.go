@@ -2,6 +2,7 @@ package etcdgroup
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"slices"
@@ -59,11 +60,23 @@ type indexAdapter struct {
 	// dropped has, in order, the changes that the compaction under way is yet to delete from the database.
 	dropped []keyState
 	pace    *pacer
-	// usedBytes is the size of the database.
-	usedBytes func() int64
+	// database is the one that it indexes.
+	database *checkedBackend
 }
 
 func (s keyState) at() mvcc.Revision { return mvcc.Revision{Main: s.revision, Sub: s.number} }
+
+// placeBytes is the most that a place takes.
+const placeBytes = 18
+
+// appendPlace appends the key of the change's row in the database.
+func (s keyState) appendPlace(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint64(b, uint64(s.revision)), '_'), uint64(s.number))
+	if s.deleted {
+		b = append(b, 't')
+	}
+	return b
+}
 
 func (x *indexAdapter) Get(key []byte, revision int64) (modified, created mvcc.Revision, version int64, err error) {
 	s, found := x.find(key, revision)
@@ -131,12 +144,17 @@ func (x *indexAdapter) visit(key, end []byte, revision int64, limit int, countAl
 	return count
 }
 
-func (x *indexAdapter) Put(key []byte, at mvcc.Revision) {
+func (x *indexAdapter) Put(key []byte, at mvcc.Revision) { x.put(key, at) }
+
+// put returns the key's new state.
+func (x *indexAdapter) put(key []byte, at mvcc.Revision) keyState {
 	before, found := x.find(key, at.Main)
 	if !found {
 		before = keyState{created: at.Main}
 	}
-	x.add(key, keyState{revision: at.Main, number: at.Sub, created: before.created, version: before.version + 1})
+	after := keyState{revision: at.Main, number: at.Sub, created: before.created, version: before.version + 1}
+	x.add(key, after)
+	return after
 }
 
 func (x *indexAdapter) Tombstone(key []byte, at mvcc.Revision) error {
@@ -149,7 +167,7 @@ func (x *indexAdapter) Tombstone(key []byte, at mvcc.Revision) error {
 
 // Compact names nothing to keep, since the compaction is shown only nextDropped. etcd would read every row of the database.
 func (x *indexAdapter) Compact(revision int64) map[mvcc.Revision]struct{} {
-	x.pace.begin(x.usedBytes())
+	x.pace.begin(x.database.SizeInUse())
 	x.dropped = x.compact(revision, x.pace.passed)
 	slices.SortFunc(x.dropped, func(a, b keyState) int {
 		return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.number, b.number))
@@ -159,13 +177,10 @@ func (x *indexAdapter) Compact(revision int64) map[mvcc.Revision]struct{} {
 
 // nextDropped returns the places of some more changes to delete.
 func (x *indexAdapter) nextDropped(limit int) (places [][]byte) {
-	const deletionMark = 't'
-	for _, s := range x.dropped[:min(limit, len(x.dropped))] {
-		place := mvcc.RevToBytes(s.at(), mvcc.NewRevBytes())
-		if s.deleted {
-			place = append(place, deletionMark)
-		}
-		places = append(places, place)
+	places = make([][]byte, min(limit, len(x.dropped)))
+	memory := make([]byte, len(places)*placeBytes)
+	for i := range places {
+		places[i] = x.dropped[i].appendPlace(memory[i*placeBytes:][:0:placeBytes])
 	}
 	if x.dropped = x.dropped[len(places):]; len(x.dropped) == 0 {
 		x.dropped = nil

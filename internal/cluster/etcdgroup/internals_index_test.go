@@ -70,6 +70,7 @@ func exercise(t *testing.T, wrap func(mvcc.WatchableKV) mvcc.KV) (lines []string
 		default:
 			first := key()
 			note(condition(t, store, first), modified(store, first, revision+int64(n%3-1)))
+			note(values(store, first, [][]byte{nil, {}, key()}[n%3], RangeOptions{Rev: revision + int64(n%5-2), Limit: int64(n % 4), FastKeysOnly: n%7 == 0}))
 			found, err := store.Range(t.Context(), first, [][]byte{nil, {}, key()}[n%3], mvcc.RangeOptions{
 				Rev: revision, Limit: random.Int64N(8), CountOnly: n%7 == 0, FastKeysOnly: n%2 == 0, WithTotalCount: n%5 == 0,
 			})
@@ -106,6 +107,28 @@ func modified(store mvcc.KV, key []byte, revision int64) string {
 		return fmt.Sprint(0, err)
 	}
 	return fmt.Sprint(found.KVs[0].ModRevision, err)
+}
+
+// values is what ReadTx.Range and ReadTx.Get give, or else etcd's own store.
+func values(store mvcc.KV, start, end []byte, options RangeOptions) string {
+	if checked, ok := store.(*checkedStore); ok {
+		tx := checked.open([]ReadMode{Brief, Lengthy}[len(start)%2])
+		defer tx.End()
+		found, err := tx.Range(start, end, options)
+		if end == nil && !options.FastKeysOnly {
+			kv := KeyValue{Key: start}
+			if kv.Value, kv.ModRevision, err = tx.Get(start, options.Rev); kv.ModRevision != 0 {
+				return fmt.Sprint([]KeyValue{kv}, err)
+			}
+		}
+		return fmt.Sprint(found, err)
+	}
+	result, err := store.Range(context.Background(), start, end, options)
+	var found []KeyValue
+	for _, kv := range result.KVs {
+		found = append(found, KeyValue{kv.Key, kv.Value, kv.ModRevision})
+	}
+	return fmt.Sprint(found, err)
 }
 
 func TestTheIndexAnswersAndCompactsAsEtcdsOwnDoes(t *testing.T) {

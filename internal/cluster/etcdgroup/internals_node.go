@@ -71,6 +71,7 @@ func (n *lockedNode) do(change func()) error {
 		n.advancing = true
 		ready := n.raw.Ready()
 		n.commits.note(ready)
+		ready.CommittedEntries = sealed(ready.CommittedEntries)
 		n.ready <- ready
 	}
 	return nil

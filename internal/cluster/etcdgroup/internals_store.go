@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The store, without etcd's request path.
@@ -35,7 +34,10 @@ type RangeOptions = mvcc.RangeOptions
 // No compaction starts while it is open.
 type ReadTx struct {
 	txn   mvcc.TxnRead
-	index storeIndex
+	index *indexAdapter
+	// rows is the database, at the transaction's revision or later. A Brief one's is etcd's shared view, which txn has locked.
+	rows backend.ReadTx
+	mode ReadMode
 }
 
 // Read opens a transaction, which the caller must End. See KeepOpen.
@@ -45,8 +47,14 @@ func (s *Server) Read(mode ReadMode) ReadTx {
 
 // open takes the index second, since a restore replaces that only while no transaction is open.
 func (s *checkedStore) open(mode ReadMode) ReadTx {
-	txn := s.WatchableKV.Read(mode, untraced)
-	return ReadTx{txn, *s.index}
+	tx := ReadTx{txn: s.WatchableKV.Read(mode, untraced), mode: mode}
+	tx.index = (*s.index).(*indexAdapter)
+	if mode == Brief {
+		tx.rows = tx.index.database.Backend.ReadTx()
+	} else {
+		tx.rows = &lazyReadTx{of: tx.index.database.Backend}
+	}
+	return tx
 }
 
 // untraced takes no notes, so all may share it.
@@ -59,11 +67,11 @@ func (s *checkedStore) Write(*traceutil.Trace) mvcc.TxnWrite { return s.Watchabl
 
 // Read implements mvcc.KV. It assumes that etcd reads briefly only to decide a write's conditions.
 func (s *checkedStore) Read(mode ReadMode, _ *traceutil.Trace) mvcc.TxnRead {
-	tx := s.open(mode)
+	txn := s.WatchableKV.Read(mode, untraced)
 	if mode == Brief {
-		return &withoutValues{TxnRead: tx.txn, index: tx.index}
+		return &withoutValues{TxnRead: txn, index: *s.index}
 	}
-	return tx.txn
+	return txn
 }
 
 // withoutValues reads the index alone. etcd would fetch and copy a key's value to compare its revision.
@@ -91,35 +99,89 @@ func (tx *withoutValues) Range(ctx context.Context, key, end []byte, options Ran
 }
 
 // End closes the transaction.
-func (tx ReadTx) End() { tx.txn.End() }
+func (tx ReadTx) End() {
+	if tx.mode == Lengthy {
+		tx.rows.RUnlock()
+	}
+	tx.txn.End()
+}
 
 // Revision returns the latest revision that the transaction can see.
 func (tx ReadTx) Revision() int64 { return tx.txn.Rev() }
 
-// Modified is Range for one key's ModRevision, which is zero if the key was absent. It allocates nothing.
-func (tx ReadTx) Modified(key []byte, revision int64) (int64, error) {
-	switch {
+// check takes a revision of zero for the latest. If it fails it returns zero, at which the index has no key.
+func (tx ReadTx) check(revision int64) (int64, error) {
+	switch latest := tx.txn.Rev(); {
 	case revision <= 0:
-		revision = tx.txn.Rev()
-	case revision > tx.txn.Rev():
+		return latest, nil
+	case revision > latest:
 		return 0, ErrFutureRevision
 	case revision < tx.txn.FirstRev():
 		return 0, ErrCompacted
 	}
-	modified, _, _, _ := tx.index.Get(key, revision) // It fails only for a key that was absent.
-	return modified.Main, nil
+	return revision, nil
+}
+
+// Modified returns the revision that had last written a key at some revision, or zero if it was absent. It allocates nothing.
+func (tx ReadTx) Modified(key []byte, revision int64) (int64, error) {
+	revision, err := tx.check(revision)
+	if s, found := tx.index.find(key, revision); found {
+		return s.revision, nil
+	}
+	return 0, err
+}
+
+// Get is Modified, and also returns the value.
+func (tx ReadTx) Get(key []byte, revision int64) (value []byte, modified int64, _ error) {
+	revision, err := tx.check(revision)
+	s, found := tx.index.find(key, revision)
+	if !found {
+		return nil, 0, err
+	}
+	c, err := tx.change(s)
+	return bytes.Clone(c.Value), c.Revision, err
+}
+
+// change returns the one that left a key in some state.
+func (tx ReadTx) change(s keyState) (c Change, _ error) {
+	place := s.appendPlace(make([]byte, 0, placeBytes))
+	_, rows := tx.rows.UnsafeRange(changesBucket, place, nil, 0)
+	if len(rows) != 1 || !isSound(place, rows[0]) || c.parse(place, rows[0]) != nil {
+		return Change{}, tx.index.database.fail()
+	}
+	return c, nil
+}
+
+// KeyValue is a key, with the revision that last wrote it.
+type KeyValue struct {
+	Key, Value  []byte
+	ModRevision int64
 }
 
 // Range returns the keys from start up to end. A nil end asks for start alone, and an empty one for all after it too.
-func (tx ReadTx) Range(start, end []byte, options RangeOptions) ([]*mvccpb.KeyValue, error) {
-	found, err := tx.txn.Range(context.Background(), start, end, options)
+func (tx ReadTx) Range(start, end []byte, options RangeOptions) (found []KeyValue, _ error) {
+	revision, err := tx.check(options.Rev)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(found.KVs, isStandIn) {
-		return nil, ErrCorrupt
+	var states []keyState
+	tx.index.visit(start, end, revision, int(options.Limit), false, func(name []byte, s keyState) {
+		kv := KeyValue{Key: start, ModRevision: s.revision}
+		if name != nil {
+			kv.Key = keyOf(name)
+		}
+		if found = append(found, kv); !options.FastKeysOnly {
+			states = append(states, s)
+		}
+	})
+	for i, s := range states { // The index is no longer locked.
+		c, err := tx.change(s)
+		if err != nil {
+			return nil, err
+		}
+		found[i].Value = bytes.Clone(c.Value)
 	}
-	return found.KVs, nil
+	return found, nil
 }
 
 // Change is one write in a group's history. Its bytes are etcd's, and last only as long as the visit.
@@ -138,22 +200,19 @@ type Change struct {
 // This assumes that etcd stores each change as an mvccpb.KeyValue under its revision, so that they are one
 // sequential read, and that any which it returns twice come after all the rest.
 func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error) error {
-	// etcd's own Backend would wait for a restore, which waits for the transaction.
 	database := s.e.store.database.Load()
 	switch {
-	case database == nil:
+	case database == nil: // A restore waits for the transaction.
 		return ErrRestoring
 	case since < tx.txn.FirstRev():
 		return ErrCompacted
 	}
-	raw := database.Backend.ConcurrentReadTx()
-	defer raw.RUnlock()
 	// A damaged place can end the range early. So that goes on to the next revision, or else has no end.
 	end, last := placeOf(until+2), until+1
 	if until == tx.Revision() {
 		end, last = []byte{0xff}, until
 	}
-	places, stored := raw.UnsafeRange(changesBucket, placeOf(since+1), end, 0)
+	places, stored := tx.rows.UnsafeRange(changesBucket, placeOf(since+1), end, 0)
 
 	c := Change{Revision: max(since, 1)} // Every revision but the first has a change.
 	for i, place := range places {
@@ -185,34 +244,28 @@ func (c *Change) follows(previous Change) bool {
 	return c.Revision == previous.Revision+1 && c.Number == 0 || c.Revision == previous.Revision && c.Number == previous.Number+1
 }
 
+// The fields of an mvccpb.KeyValue.
+const keyField, createdField, modifiedField, versionField, valueField = 1, 2, 3, 4, 5
+
 // parse reads an mvccpb.KeyValue without copying, since most changes are of no interest to the reader.
 func (c *Change) parse(place, stored []byte) error {
-	const keyField, createdField, versionField, valueField = 1, 2, 4, 5
 	at := mvcc.BytesToRev(place)
 	*c = Change{Revision: at.Main, Number: at.Sub, Deleted: mvcc.IsTombstone(place)}
-	for len(stored) > 0 {
-		field, kind, n := protowire.ConsumeField(stored)
-		if n < 0 {
-			return ErrCorrupt
+	in := fields{rest: stored}
+	for in.next() {
+		switch in.number {
+		case keyField:
+			c.Key = in.bytes
+		case valueField:
+			c.Value = in.bytes
+		case createdField:
+			c.created = int64(in.varint)
+		case versionField:
+			c.version = int64(in.varint)
 		}
-		if kind == protowire.BytesType {
-			content, _ := protowire.ConsumeBytes(stored[protowire.SizeTag(field):])
-			switch field {
-			case keyField:
-				c.Key = content
-			case valueField:
-				c.Value = content
-			}
-		} else if kind == protowire.VarintType {
-			number, _ := protowire.ConsumeVarint(stored[protowire.SizeTag(field):])
-			switch field {
-			case createdField:
-				c.created = int64(number)
-			case versionField:
-				c.version = int64(number)
-			}
-		}
-		stored = stored[n:]
+	}
+	if len(in.rest) > 0 {
+		return ErrCorrupt
 	}
 	return nil
 }

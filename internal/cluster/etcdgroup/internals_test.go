@@ -195,6 +195,21 @@ func TestChangesAreRefusedWhileACopyIsPutInPlace(t *testing.T) {
 	}
 }
 
+// etcd makes a new applier with each copy, and that one would end the process over a sealed entry.
+func TestTransactionsAreAppliedAfterACopyIsPutInPlace(t *testing.T) {
+	s := begin(t, 3)
+	i := (s.Leader() + 1) % 3
+	follower := s.etcd(i)
+	follower.PauseSending()
+	s.outrunTheLog()
+	follower.ResumeSending()
+	s.awaitApplied(i)
+	s.apply(putting(string(key(s.acked)), string(value(s.acked))))
+	s.acked++
+	s.awaitApplied(i)
+	s.check(i)
+}
+
 func TestAStoppedMembersFilesSayWhatItsServerDid(t *testing.T) {
 	s := begin(t, 1)
 	committed := s.Nodes[0].Member.Server().CommitIndex()

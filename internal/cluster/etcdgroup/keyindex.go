@@ -3,7 +3,6 @@ package etcdgroup
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/rowset"
@@ -133,40 +132,32 @@ func (x *keyIndex) walk(first, end []byte, revision int64, yield func(name []byt
 // revision itself, since a member that starts takes its revision from its last change. It tells passed of the rows that it has
 // dealt with, which may rest.
 func (x *keyIndex) compact(revision int64, passed func(rows int)) (dropped []keyState) {
-	// A key's oldest row goes first, or a read between two removals could find a value that a deletion had hidden.
-	for _, row := range slices.Backward(x.unseen(revision, passed)) {
+	// settled names the key whose state at the revision was last passed, and isGone says that this was dropped.
+	var settled []byte
+	var isGone bool
+	for next := []byte{}; next != nil; {
+		start, count := next, 0
+		next = nil
 		x.mu.Lock()
-		x.rows.Remove(row)
+		x.rows.Sift(start, func(row []byte) rowset.Verdict {
+			name, s := parseRow(row)
+			isOlder := bytes.Equal(name, settled)
+			wouldShow := isOlder && isGone // A read would now find a value that a deletion had hidden.
+			if count++; count > compactedRows && !wouldShow {
+				next = bytes.Clone(row)
+				return rowset.Stop
+			}
+			if !isOlder && s.revision <= revision {
+				settled, isGone = append(settled[:0], name...), s.deleted && s.revision < revision
+			}
+			if isOlder || s.deleted && s.revision < revision {
+				dropped = append(dropped, s)
+				return rowset.Drop
+			}
+			return rowset.Keep
+		})
 		x.mu.Unlock()
-		_, s := parseRow(row)
-		dropped = append(dropped, s)
-		passed(1)
+		passed(count)
 	}
 	return dropped
-}
-
-func (x *keyIndex) unseen(revision int64, passed func(rows int)) (found [][]byte) {
-	var settled []byte
-	for next := []byte{}; next != nil; {
-		x.mu.RLock()
-		rows, left := x.rows.From(next, nil), compactedRows
-		next = nil
-		for row := range rows {
-			if left--; left < 0 {
-				next = bytes.Clone(row)
-				break
-			}
-			name, s := parseRow(row)
-			longGone := s.deleted && s.revision < revision
-			if longGone || bytes.Equal(name, settled) {
-				found = append(found, bytes.Clone(row))
-			}
-			if s.revision <= revision {
-				settled = append(settled[:0], name...)
-			}
-		}
-		x.mu.RUnlock()
-		passed(compactedRows)
-	}
-	return found
 }

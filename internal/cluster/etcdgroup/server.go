@@ -105,6 +105,7 @@ func (s *Server) RecoveryEpoch() uint64 { return s.recoveryEpoch }
 func (s *Server) Branch() uint64 { return s.e.raft.Status().GetTerm() / laneTerms }
 
 // Txn puts a transaction through the log, and returns once this member has applied it. Its conditions cannot see values.
+// Of its steps, the reply tells only what a read found, and whether a nested transaction succeeded.
 func (s *Server) Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	return s.e.Txn(ctx, txn)
 }

@@ -179,12 +179,8 @@ func (s *Server) TxnWith(ctx context.Context, txn *pb.TxnRequest, sideloads []Si
 // SameMembers returns a condition that fails unless the members have changed at most once since the transaction. Any quorum
 // then includes a quorum of the voters that InStep returns next. It relies on reconcile, which adopts a plan before each change.
 func (tx ReadTx) SameMembers() (*pb.Compare, error) {
-	found, err := tx.Range([]byte(planKey), nil, RangeOptions{FastKeysOnly: true})
-	adopted := new(pb.Compare_ModRevision)
-	if len(found) > 0 {
-		adopted.ModRevision = found[0].ModRevision
-	}
-	return &pb.Compare{Key: []byte(planKey), Target: pb.Compare_MOD, TargetUnion: adopted}, err
+	adopted, err := tx.Modified([]byte(planKey), 0)
+	return &pb.Compare{Key: []byte(planKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: adopted}}, err
 }
 
 // InStep returns the members' addresses, if this one leads, and all are voters that are sent each entry as it is proposed.

@@ -6,35 +6,41 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
-	"sort"
 	"sync"
 )
 
-// pageBytes is the size past which a page of a Set is split.
-const pageBytes = 4 << 10
+// A page is split once it has more than pageBytes, and a shelf once it has more than shelfPages.
+const pageBytes, shelfPages = 2 << 10, 128
 
-// Set is an ordered set of byte strings: a B-tree of two levels. Its pages hold rows end to end, each after its
+// Set is an ordered set of byte strings: a B+ tree of three levels. Its pages hold rows end to end, each after its
 // length, so the garbage collector has one pointer to follow for each page, and none for each of millions of rows.
 type Set struct {
-	// pages are in order, and none is empty.
-	pages [][]byte
+	// No shelf is empty, nor any page.
+	shelves node[shelf]
 }
+
+type shelf = node[[]byte]
+
+// place is that of a row: its shelf, its page there, and its offset in that.
+type place struct{ shelf, page, at int }
 
 // Of returns the set of some rows, much sooner than Add would. It sorts them on so many cores.
 func Of(rows [][]byte, cores int) (s Set) {
 	sortRows(rows, cores)
-	var page []byte
-	for i, row := range rows {
-		if i > 0 && bytes.Equal(row, rows[i-1]) {
-			continue
+	rows = slices.CompactFunc(rows, bytes.Equal)
+	var page, last []byte
+	for len(rows) > 0 {
+		bound := between(last, rows[0])
+		for page = page[:0]; len(rows) > 0 && len(page) < pageBytes*3/4; rows = rows[1:] {
+			page, last = appendRow(page, rows[0]), rows[0]
 		}
-		if len(page) > 0 && len(page)+len(row) > pageBytes/2 {
-			s.pages, page = append(s.pages, bytes.Clone(page)), page[:0]
+		count := len(s.shelves.children)
+		if count == 0 || len(s.shelves.children[count-1].children) == shelfPages {
+			s.shelves.insert(count, bound, shelf{})
+			count++
 		}
-		page = append(binary.AppendUvarint(page, uint64(len(row))), row...)
-	}
-	if len(page) > 0 {
-		s.pages = append(s.pages, page)
+		end := &s.shelves.children[count-1]
+		end.insert(len(end.children), bound, bytes.Clone(page))
 	}
 	return s
 }
@@ -66,81 +72,140 @@ func rowAt(page []byte, at int) (row []byte, next int) {
 	return page[at+n : next], next
 }
 
-// seek returns the place of a row, or the place that it would take. The set must not be empty.
-func (s *Set) seek(row []byte) (page, at int, found bool) {
-	page = sort.Search(len(s.pages)-1, func(i int) bool {
-		first, _ := rowAt(s.pages[i+1], 0)
-		return bytes.Compare(first, row) > 0
-	})
-	for at < len(s.pages[page]) {
-		other, next := rowAt(s.pages[page], at)
-		if order := bytes.Compare(other, row); order >= 0 {
-			return page, at, order == 0
-		}
-		at = next
+func appendRow(page, row []byte) []byte {
+	return append(binary.AppendUvarint(page, uint64(len(row))), row...)
+}
+
+// between returns the shortest string that is after one row, and not after a later one.
+func between(earlier, later []byte) []byte {
+	same := 0
+	for same < len(earlier) && earlier[same] == later[same] {
+		same++
 	}
-	return page, at, false
+	return later[:min(same+1, len(later))]
+}
+
+// seek returns the place of a row, or the place that it would take. The set must not be empty.
+func (s *Set) seek(row []byte) (p place, found bool) {
+	p.shelf = s.shelves.find(row)
+	shelf := &s.shelves.children[p.shelf]
+	p.page = shelf.find(row)
+	for page := shelf.children[p.page]; p.at < len(page); {
+		other, next := rowAt(page, p.at)
+		if order := bytes.Compare(other, row); order >= 0 {
+			return p, order == 0
+		}
+		p.at = next
+	}
+	return p, false
 }
 
 // Add puts a copy of a row in the set.
 func (s *Set) Add(row []byte) {
-	framed := append(binary.AppendUvarint(make([]byte, 0, 128), uint64(len(row))), row...)
-	if len(s.pages) == 0 {
-		s.pages = [][]byte{bytes.Clone(framed)}
+	framed := appendRow(make([]byte, 0, 128), row)
+	if len(s.shelves.children) == 0 {
+		var first shelf
+		first.insert(0, nil, bytes.Clone(framed))
+		s.shelves.insert(0, nil, first)
 		return
 	}
-	i, at, found := s.seek(row)
+	p, found := s.seek(row)
 	if found {
 		return
 	}
-	page := slices.Insert(s.pages[i], at, framed...)
-	s.pages[i] = page
+	shelf := &s.shelves.children[p.shelf]
+	page := slices.Insert(shelf.children[p.page], p.at, framed...)
+	shelf.children[p.page] = page
 	if len(page) <= pageBytes {
 		return
 	}
-	_, middle := rowAt(page, 0)
-	for next := middle; next <= len(page)/2; _, next = rowAt(page, next) {
-		middle = next
+	before, middle := rowAt(page, 0)
+	after, next := rowAt(page, middle)
+	for next <= len(page)/2 {
+		before, middle = after, next
+		after, next = rowAt(page, middle)
 	}
-	s.pages = slices.Replace(s.pages, i, i+1, bytes.Clone(page[:middle]), bytes.Clone(page[middle:]))
-}
-
-// Remove takes a row out, if it is there.
-func (s *Set) Remove(row []byte) {
-	if len(s.pages) == 0 {
-		return
-	}
-	i, at, found := s.seek(row)
-	if !found {
-		return
-	}
-	_, next := rowAt(s.pages[i], at)
-	switch page := slices.Delete(s.pages[i], at, next); {
-	case len(page) == 0:
-		s.pages = slices.Delete(s.pages, i, i+1)
-	case len(page) < cap(page)/2:
-		s.pages[i] = bytes.Clone(page)
-	default:
-		s.pages[i] = page
+	shelf.children[p.page] = bytes.Clone(page[:middle])
+	shelf.insert(p.page+1, between(before, after), bytes.Clone(page[middle:]))
+	if len(shelf.children) > shelfPages {
+		second := shelf.split()
+		s.shelves.insert(p.shelf+1, second.bound(0), second)
 	}
 }
 
 // From yields in order the rows that begin with a prefix, and are not before start. They last until the set is changed.
 func (s *Set) From(start, prefix []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		if len(s.pages) == 0 {
+		if len(s.shelves.children) == 0 {
 			return
 		}
-		first, at, _ := s.seek(start)
-		for _, page := range s.pages[first:] {
-			for at < len(page) {
+		for p, _ := s.seek(start); p.shelf < len(s.shelves.children); p = s.pageAfter(p) {
+			for page := s.shelves.children[p.shelf].children[p.page]; p.at < len(page); {
 				var row []byte
-				row, at = rowAt(page, at)
+				row, p.at = rowAt(page, p.at)
 				if !bytes.HasPrefix(row, prefix) || !yield(row) {
 					return
 				}
 			}
-			at = 0
 		}
 	}
+}
+
+func (s *Set) pageAfter(p place) place {
+	if p.page+1 < len(s.shelves.children[p.shelf].children) {
+		return place{shelf: p.shelf, page: p.page + 1}
+	}
+	return place{shelf: p.shelf + 1}
+}
+
+// Verdict is what Sift is to do with a row.
+type Verdict int
+
+// The verdicts. Stop keeps the row, and all after it.
+const (
+	Keep Verdict = iota
+	Drop
+	Stop
+)
+
+// Sift has the rows from start on judged, in order, and drops some. A row lasts only while it is judged.
+func (s *Set) Sift(start []byte, judge func(row []byte) Verdict) {
+	if len(s.shelves.children) == 0 {
+		return
+	}
+	p, _ := s.seek(start)
+	for stopped := false; !stopped && p.shelf < len(s.shelves.children); {
+		shelf := &s.shelves.children[p.shelf]
+		shelf.children[p.page], stopped = sift(shelf.children[p.page], p.at, judge)
+		switch {
+		case len(shelf.children[p.page]) > 0:
+			p = s.pageAfter(p)
+		case len(shelf.children) == 1:
+			s.shelves.remove(p.shelf)
+		default:
+			shelf.remove(p.page)
+			p = s.pageAfter(place{shelf: p.shelf, page: p.page - 1})
+		}
+	}
+}
+
+// sift returns what is left of a page.
+func sift(page []byte, at int, judge func(row []byte) Verdict) (_ []byte, stopped bool) {
+	kept := at
+	for at < len(page) {
+		row, next := rowAt(page, at)
+		verdict := judge(row)
+		if stopped = verdict == Stop; stopped {
+			break
+		} else if verdict == Keep && kept < at {
+			kept += copy(page[kept:], page[at:next])
+		} else if verdict == Keep {
+			kept = next
+		}
+		at = next
+	}
+	if page = slices.Delete(page, kept, at); kept < at && len(page) < cap(page)/2 {
+		page = bytes.Clone(page)
+	}
+	return page, stopped
 }

@@ -9,18 +9,33 @@ import (
 	"testing"
 )
 
+// remove drops those of so many rows from start on that isChosen picks.
+func remove(set *Set, model map[string]bool, start string, count int, isChosen func() bool) {
+	set.Sift([]byte(start), func(row []byte) Verdict {
+		if count--; count < 0 {
+			return Stop
+		} else if !isChosen() {
+			return Keep
+		}
+		delete(model, string(row))
+		return Drop
+	})
+}
+
 func TestARowSetIsASortedSet(t *testing.T) {
 	var set Set
 	model, random := map[string]bool{}, rand.New(rand.NewPCG(1, 2))
 	for step := range 20_000 {
 		n := random.IntN(1000)
+		if step%2000 == 1999 { // Whole pages and shelves go.
+			remove(&set, model, fmt.Sprint(n), random.IntN(600), func() bool { return step%4000 == 1999 || random.IntN(2) == 0 })
+		}
 		row := fmt.Sprint(n, strings.Repeat("x", n%7*n%11*n%13*40))
 		if random.IntN(20_000) > step { // It fills, and then empties.
 			set.Add([]byte(row))
 			model[row] = true
 		} else {
-			set.Remove([]byte(row))
-			delete(model, row)
+			remove(&set, model, row, 1, func() bool { return model[row] })
 		}
 		if step%200 != 0 {
 			continue

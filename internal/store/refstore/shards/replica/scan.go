@@ -6,9 +6,8 @@ import (
 	"iter"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
@@ -52,8 +51,8 @@ func (v snapshot) scan(req *proto.ScanRequest) (*proto.Page, error) {
 }
 
 // walkAll is walk for one span after another.
-func (v snapshot) walkAll(spans iter.Seq[proto.Span], withValues bool) iter.Seq2[*mvccpb.KeyValue, error] {
-	return func(yield func(*mvccpb.KeyValue, error) bool) {
+func (v snapshot) walkAll(spans iter.Seq[proto.Span], withValues bool) iter.Seq2[etcdgroup.KeyValue, error] {
+	return func(yield func(etcdgroup.KeyValue, error) bool) {
 		for s := range spans {
 			for found, err := range v.walk(s, withValues) {
 				if !yield(found, err) {

@@ -6,8 +6,6 @@ import (
 	"iter"
 	"slices"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -92,12 +90,12 @@ func (r *replica) tableAt(v snapshot) (*proto.Table, error) {
 func (v snapshot) at(rev int64) snapshot { return snapshot{txn: v.txn, rev: rev} }
 
 // walk yields the keys of a span. It takes a few at a time, because etcd's index is locked meanwhile.
-func (v snapshot) walk(s proto.Span, withValues bool) iter.Seq2[*mvccpb.KeyValue, error] {
-	return func(yield func(*mvccpb.KeyValue, error) bool) {
+func (v snapshot) walk(s proto.Span, withValues bool) iter.Seq2[etcdgroup.KeyValue, error] {
+	return func(yield func(etcdgroup.KeyValue, error) bool) {
 		for options := (etcdgroup.RangeOptions{Rev: v.rev, Limit: 16, FastKeysOnly: !withValues}); ; options.Limit = 128 {
 			found, err := v.txn.Range(s.Start, s.End, options)
 			if err != nil {
-				yield(nil, err)
+				yield(etcdgroup.KeyValue{}, err)
 				return
 			}
 			for _, kv := range found {
@@ -117,13 +115,7 @@ func (v snapshot) walk(s proto.Span, withValues bool) iter.Seq2[*mvccpb.KeyValue
 func (v snapshot) modified(key []byte) (int64, error) { return v.txn.Modified(key, v.rev) }
 
 // get returns a key's stored value and the revision that wrote it, or zero if the key is absent.
-func (v snapshot) get(key []byte) ([]byte, int64, error) {
-	found, err := v.txn.Range(key, nil, etcdgroup.RangeOptions{Rev: v.rev})
-	if err != nil || len(found) == 0 {
-		return nil, 0, err
-	}
-	return found[0].Value, found[0].ModRevision, nil
-}
+func (v snapshot) get(key []byte) ([]byte, int64, error) { return v.txn.Get(key, v.rev) }
 
 // control is get for a key that the shard keeps for itself.
 func (v snapshot) control(key []byte) ([]byte, int64, error) {

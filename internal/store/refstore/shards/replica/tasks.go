@@ -7,9 +7,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -133,7 +133,7 @@ func (r *replica) purge(ctx context.Context) error {
 // deleteSlots deletes every entry of some slots, which nobody is writing to. It passes the deletions to write, a
 // few at a time.
 func (r *replica) deleteSlots(ctx context.Context, slots *cluster.SlotSet, write func([]*pb.RequestOp) error) error {
-	return r.walkKeys(ctx, func(keys []*mvccpb.KeyValue) error {
+	return r.walkKeys(ctx, func(keys []etcdgroup.KeyValue) error {
 		var ops []*pb.RequestOp
 		for _, found := range keys {
 			if key, ok := proto.DecodeKey(found.Key); ok && slots.Has(key.Slot()) {
@@ -150,13 +150,13 @@ func (r *replica) deleteSlots(ctx context.Context, slots *cluster.SlotSet, write
 }
 
 // walkKeys visits the keys of all entries, a page at a time, each at the revision of its own time.
-func (r *replica) walkKeys(ctx context.Context, visit func([]*mvccpb.KeyValue) error) error {
+func (r *replica) walkKeys(ctx context.Context, visit func([]etcdgroup.KeyValue) error) error {
 	for rest := proto.AllEntries; ; {
 		done, err := r.takeScanPermit(ctx)
 		if err != nil {
 			return err
 		}
-		var keys []*mvccpb.KeyValue
+		var keys []etcdgroup.KeyValue
 		err = r.withSnapshot(lengthy, 0, func(v snapshot) error {
 			for found, err := range v.walk(rest, false) {
 				if keys = append(keys, found); err != nil || len(keys) == proto.MaxPageEntries {
