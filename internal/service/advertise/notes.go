@@ -57,6 +57,13 @@ func (c Caller) ownKey(kind cache.Kind) cache.Key {
 	return key
 }
 
+// servedKey has a spare copy. Without this set, a clone that has only fetched would go by the samples once one node had died.
+func (c Caller) servedKey() cache.Key {
+	key := c.ownKey(cache.KindServed)
+	key.Spared = !c.Who.IsShared()
+	return key
+}
+
 func (c Caller) addressKey() cache.Key {
 	return cache.Key{Kind: cache.KindServedAt, Repo: c.Repo.ID, Name: c.Address + " " + c.key().User}
 }
@@ -99,7 +106,7 @@ func (v *Lister) noteServed(c Caller, group string, commit object.ID, on line.Na
 	}
 	entries := []cache.Entry{entry(c.userKey(cache.KindServed))}
 	if c.Who.Allows(c.Repo.ID, auth.Write) {
-		entries = append(entries, entry(c.ownKey(cache.KindServed)))
+		entries = append(entries, entry(c.servedKey()))
 	}
 	var atAddress []cache.Entry
 	if c.Address != "" {
@@ -201,7 +208,7 @@ type servedNote struct {
 func (v *Lister) readNotes(ctx context.Context, c Caller) (n notes) {
 	now := clock.Now()
 	sets := v.cache.Get(ctx,
-		c.ownKey(cache.KindServed), c.userKey(cache.KindServed), c.ownKey(cache.KindCreated), c.refusedKey(now), c.refusedKey(now.Add(-retrySpan)))
+		c.servedKey(), c.userKey(cache.KindServed), c.ownKey(cache.KindCreated), c.refusedKey(now), c.refusedKey(now.Add(-retrySpan)))
 	served, byName := sets[0], sets[1]
 	n.created, n.refused = membersOf(sets[2]), membersOf(slices.Concat(sets[3:]...))
 	if c.Who.IsShared() {

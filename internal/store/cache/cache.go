@@ -1,6 +1,6 @@
 // Package cache is a cluster's shared memory of answers that were dear to find, in the manner of memcached.
 //
-// A key has one copy, in the memory of the node that it hashes to. That node may forget it at any time, and one that was
+// A key has one copy as a rule, in the memory of the node that it hashes to. That node may forget it at any time, and one that was
 // away may come back with an older state of it. So no call fails, a miss proves nothing, and a hit is only a guess for the
 // caller to check, unless the answer can never change.
 package cache
@@ -16,6 +16,8 @@ type Key struct {
 	Kind Kind
 	Repo cluster.RepoID
 	Name string
+	// Spared gives the set a spare copy on a second node (spare.go). Its readers and writers must all say so.
+	Spared bool
 }
 
 // TagEnd ends a hash tag. A repository's keys whose names begin with the same tag lie on one node, whatever their kinds.
@@ -30,7 +32,7 @@ type Entry struct {
 	Removed bool
 }
 
-// Cache is safe for concurrent use. Each call makes at most one call to a node, which concurrent ones share.
+// Cache is safe for concurrent use. Each call makes at most one call to a node, which concurrent ones share, unless it needs a spare copy.
 type Cache interface {
 	// Get returns each key's set, with the member that was written last first. The caller must not change the values.
 	Get(ctx context.Context, keys ...Key) [][]Entry

@@ -34,7 +34,14 @@ type Client struct {
 	calls     *rpc.Client
 	catalog   cluster.Source
 	placement atomic.Pointer[placement]
-	batchers  sync.Map // address to *batch.Batcher[*part]
+	keepers   sync.Map // address to *keeper
+}
+
+// keeper is what a Client has for one node.
+type keeper struct {
+	batch.Batcher[*part]
+	// began is when the node began to keep its share, in Unix nanoseconds by this node's clock, or zero if it has not said.
+	began atomic.Int64
 }
 
 // NewClient returns one node's Client.
@@ -54,13 +61,22 @@ type part struct {
 
 func (p *part) Weight() int { return len(p.puts) + len(p.gets) }
 
+func (p *part) decodeInto(sets [][]Entry) {
+	for i, members := range p.sets {
+		sets[p.places[i]] = decodeSet(p.gets[i], members)
+	}
+}
+
 // Get implements Cache.
 func (c *Client) Get(ctx context.Context, keys ...Key) [][]Entry {
+	asked := c.split(request{gets: keys}, "")
 	sets := make([][]Entry, len(keys))
-	for _, p := range c.call(ctx, c.split(request{gets: keys})) {
-		for i, members := range p.sets {
-			sets[p.places[i]] = decodeSet(p.gets[i], members)
-		}
+	answered := c.call(ctx, maps.Clone(asked))
+	for _, p := range answered {
+		p.decodeInto(sets)
+	}
+	for addr, p := range asked {
+		c.readSpares(ctx, addr, p, slices.Contains(answered, p) && p.sets != nil, sets)
 	}
 	for _, set := range sets {
 		if len(set) > 0 {
@@ -74,22 +90,27 @@ func (c *Client) Get(ctx context.Context, keys ...Key) [][]Entry {
 
 // Put implements Cache.
 func (c *Client) Put(ctx context.Context, entries ...Entry) {
-	c.call(ctx, c.split(request{puts: entries}))
+	c.writeSpares(entries)
+	c.call(ctx, c.split(request{puts: entries}, ""))
 }
 
 // Post implements Cache.
 func (c *Client) Post(entries ...Entry) {
-	rest := min(restPerNode*time.Duration(len(c.current().nodes)), maxRest)
-	for addr, p := range c.split(request{puts: entries}) {
-		c.batcher(addr).AddUnhurried(p, rest)
+	c.writeSpares(entries)
+	c.post(entries, "", min(restPerNode*time.Duration(len(c.current().nodes)), maxRest))
+}
+
+func (c *Client) post(entries []Entry, passedOver string, rest time.Duration) {
+	for addr, p := range c.split(request{puts: entries}, passedOver) {
+		c.keeper(addr).AddUnhurried(p, rest)
 	}
 }
 
-// split leaves out what has no living node.
-func (c *Client) split(all request) map[string]*part {
+// split leaves out what has no living node. It takes the one at passedOver for dead.
+func (c *Client) split(all request, passedOver string) map[string]*part {
 	placement, parts := c.current(), map[string]*part{}
 	partOf := func(key Key) *part {
-		addr := placement.keeper(key, c.calls.Alive)
+		addr := placement.keeper(key, passedOver, c.calls.Alive)
 		if parts[addr] == nil {
 			parts[addr] = new(part)
 		}
@@ -114,7 +135,7 @@ func (c *Client) call(ctx context.Context, parts map[string]*part) (ended []*par
 	done := make(chan *part, len(parts))
 	maps.DeleteFunc(parts, func(addr string, p *part) bool {
 		p.done = done
-		return !c.batcher(addr).Add(p)
+		return !c.keeper(addr).Add(p)
 	})
 	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
 	defer cancel()
@@ -134,15 +155,15 @@ func (c *Client) call(ctx context.Context, parts map[string]*part) (ended []*par
 	return ended
 }
 
-func (c *Client) batcher(addr string) *batch.Batcher[*part] {
-	b, ok := c.batchers.Load(addr)
+func (c *Client) keeper(addr string) *keeper {
+	k, ok := c.keepers.Load(addr)
 	if !ok {
-		b, _ = c.batchers.LoadOrStore(addr, &batch.Batcher[*part]{
+		k, _ = c.keepers.LoadOrStore(addr, &keeper{Batcher: batch.Batcher[*part]{
 			MaxInFlight: batch.PipelineDepth, MaxWaiting: maxWaitingParts, MaxWeight: maxCallItems,
 			Start: func(parts []*part, done func()) { c.send(addr, parts, done) },
-		})
+		}})
 	}
-	return b.(*batch.Batcher[*part])
+	return k.(*keeper)
 }
 
 func (c *Client) send(addr string, parts []*part, done func()) {
@@ -154,6 +175,9 @@ func (c *Client) send(addr string, parts []*part, done func()) {
 	c.calls.Start(addr, method, body, func(body []byte, err error) {
 		var r reply
 		answered := err == nil && message.Decode(body, r.fields) == nil && len(r.sets) == gets
+		if answered && r.age > 0 {
+			c.keeper(addr).began.Store(time.Now().Add(-r.age).UnixNano())
+		}
 		for _, p := range parts {
 			if answered {
 				p.sets, r.sets = r.sets[:len(p.gets)], r.sets[len(p.gets):]
@@ -187,7 +211,7 @@ func (c *Client) current() *placement {
 }
 
 // keeper returns the address of the node that has a key, or "" if there is none.
-func (p *placement) keeper(key Key, isAlive func(addr string) bool) string {
+func (p *placement) keeper(key Key, passedOver string, isAlive func(addr string) bool) string {
 	if tag, _, isTagged := strings.Cut(key.Name, TagEnd); isTagged {
 		key = Key{Repo: key.Repo, Name: tag}
 	}
@@ -198,7 +222,7 @@ func (p *placement) keeper(key Key, isAlive func(addr string) bool) string {
 		p.rankings[bucket].Store(ranking)
 	}
 	for _, node := range *ranking {
-		if isAlive(node.Addr) {
+		if node.Addr != passedOver && isAlive(node.Addr) {
 			return node.Addr
 		}
 	}

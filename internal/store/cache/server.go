@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
@@ -37,14 +38,21 @@ func (e *Entry) fields(c *message.Codec) {
 }
 
 // reply has the encoded members of each set that was asked for.
-type reply struct{ sets [][]byte }
+type reply struct {
+	sets [][]byte
+	// age is how long the node has kept its share.
+	age time.Duration
+}
 
 func (r *reply) fields(c *message.Codec) {
 	message.List(c, 1, &r.sets, func(set *[]byte, c *message.Codec) { message.Bytes(c, 1, set) })
+	message.Int(c, 2, &r.age)
 }
 
 // Serve keeps a node's share of the cache.
-func Serve(calls *rpc.Server) {
+func Serve(calls *rpc.Server) { serveSince(calls, time.Now()) }
+
+func serveSince(calls *rpc.Server, began time.Time) {
 	m := NewMemory()
 	isSmall := func(body []byte) bool { return len(body) <= maxInlineBytes }
 	calls.HandleSomeInline(method, isSmall, func(_ context.Context, body []byte) ([]byte, error) {
@@ -53,6 +61,6 @@ func Serve(calls *rpc.Server) {
 			return nil, err
 		}
 		m.Post(req.puts...)
-		return message.Encode((&reply{m.get(req.gets)}).fields), nil
+		return message.Encode((&reply{m.get(req.gets), time.Since(began)}).fields), nil
 	})
 }
