@@ -152,6 +152,13 @@ func (b *Batcher[T]) setAlarm(after time.Duration) {
 	}
 }
 
+// SetMinGap changes MinGap while the Batcher is in use. Items that wait already may still wait out the old one.
+func (b *Batcher[T]) SetMinGap(gap time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.MinGap = gap
+}
+
 // Usual is how long batches have lately taken.
 func (b *Batcher[T]) Usual() time.Duration {
 	b.mu.Lock()

@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// An entry costs two fsyncs on each member and eight packets, however few swaps it has. So swaps wait for the entry
-	// before theirs to commit, and a shard that slows down gets cheaper. They do not wait longer than minCommitGap,
-	// nor once there are plentyOfSwaps. See journal/group-commit.md.
-	minCommitGap, plentyOfSwaps = 20 * time.Millisecond, 8
 	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
 	commitBytes = 256 << 10
 	// An entry's sideloads may be sideloadedPerCommitByte times that.
@@ -73,6 +69,7 @@ func (r *replica) commit(proposals []*proposal) {
 		}
 	}
 	began := time.Now()
+	r.noteEntry(began)
 	done, err := r.propose(&pb.TxnRequest{Compare: append(conditions, unchanged(proto.TableKey, tableRev)), Success: ops}, sideloads...)
 	if first > 0 && done.GetSucceeded() {
 		r.signature.Store(nil)

@@ -5,92 +5,110 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// All the merges that are waiting become one proposal, and only one is in flight. So they need no locks, a hot set is written once
-// for all its writers, and the proposal can wait a moment for a swap's log entry (journal/names-in-the-log.md).
+// Merges are planned as a log entry leaves, all that are waiting as one proposal. So a hot set is written once for all its writers,
+// and a merge that waits for a swap's entry holds up no other (journal/names-in-the-log.md).
 
 // setsPerProposal keeps one within etcd's limit on a transaction.
 const setsPerProposal = 512
 
-// mergeCall is one request's merges.
-type mergeCall struct {
-	merges proto.MergeRequest
-	reply  proto.MergeReply
-	done   chan error
-	// left is set once the caller waits no more.
-	left atomic.Bool
-}
-
-func (c *mergeCall) Weight() int { return len(c.merges) }
-
 func (r *replica) serveMerge(ctx context.Context, in []byte, out *proto.Response) error {
-	call := &mergeCall{done: make(chan error, 1)}
-	defer call.left.Store(true)
+	call := new(mergeCall)
 	if err := message.Decode(slices.Clone(in), call.merges.Fields); err != nil { // Its proposal may outlast this call.
 		return err
 	}
-	// A merge that is Busy has not been tried, and its writer sends it again.
-	call.reply = slices.Repeat(proto.MergeReply{{SwapReply: proto.SwapReply{Verdict: proto.Busy}}}, len(call.merges))
-	if r.merges.Add(call) {
-		select {
-		case err := <-call.done:
-			if err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", proto.ErrNotNow, ctx.Err())
-		}
+	if err := r.merge(ctx, call); err != nil {
+		return err
 	}
 	out.SetBody(call.reply.Fields)
 	return nil
 }
 
-func (r *replica) mergeAll(calls []*mergeCall) {
-	err := r.merge(calls)
-	for _, call := range calls {
-		call.done <- err
-	}
-}
-
 // merge answers from this member's copy only once the log has found that unchanged, or if there is nothing to write, after a barrier.
-func (r *replica) merge(calls []*mergeCall) error {
-	ctx, cancel := timeouts.WithStretched(context.Background(), timeouts.Commit)
-	defer cancel()
-	for pastBarrier := false; ; pastBarrier = true {
+func (r *replica) merge(ctx context.Context, call *mergeCall) error {
+	call.reply, call.planned = make(proto.MergeReply, len(call.merges)), make(chan *proposal, 1)
+	defer call.left.Store(true)
+	for pastBarrier := false; r.merges.add(call); pastBarrier = true {
+		r.callForEntry()
 		var p *proposal
-		err := r.withSnapshot(brief, 0, func(v snapshot) (err error) { p, err = v.planMerges(calls, r.currentRation()); return err })
+		select {
+		case p = <-call.planned:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", proto.ErrNotNow, ctx.Err())
+		}
 		switch {
-		case err != nil:
-			return err
-		case len(p.txn.Success) == 0 && pastBarrier:
+		case p.err != nil || p.reply.Verdict == proto.Applied:
+			return p.err
+		case pastBarrier && len(p.txn.Success) == 0:
 			return nil
-		case len(p.txn.Success) > 0 && r.commits.AddUnhurried(p, r.mergeRest()):
-			if <-p.done; p.err != nil || p.reply.Verdict == proto.Applied {
-				return p.err
-			}
-			if pastBarrier {
-				return fmt.Errorf("%w: its log did not take the write", proto.ErrNotNow)
-			}
+		case pastBarrier:
+			return fmt.Errorf("%w: its log did not take the write", proto.ErrNotNow)
 		}
 		if err := r.barrier(ctx); err != nil {
 			return err
 		}
 	}
+	for i := range call.reply {
+		call.reply[i] = proto.MergeAnswer{SwapReply: proto.SwapReply{Verdict: proto.Busy}} // Its writer sends it again.
+	}
+	return nil
 }
 
-// mergeRest is how long after the last log entry a merge may wait for the next.
-func (r *replica) mergeRest() time.Duration { return conn.Rest(len(r.pool.Catalog.State().Nodes)) }
+// forMerges stands in the queue of swaps for the merges that wait.
+var forMerges = new(proposal)
+
+func (r *replica) callForEntry() {
+	r.merges.callFor(func() bool { return r.commits.AddUnhurried(forMerges, r.mergeRest()) })
+}
+
+// commitWithMerges commits some swaps, with the merges that are waiting if the entry has room.
+func (r *replica) commitWithMerges(batch []*proposal) {
+	swaps, room, bytes := slices.DeleteFunc(batch, func(p *proposal) bool { return p == forMerges }), setsPerProposal, 0
+	for _, p := range swaps {
+		if bytes += p.bytes; bytes >= commitBytes {
+			room = 0
+		}
+	}
+	calls := r.merges.take(room, len(swaps) < len(batch))
+	if len(calls)+len(swaps) == 0 {
+		return // Whichever entry has their sets will call for another.
+	}
+	defer r.callForEntry()
+	if len(calls) == 0 {
+		r.commit(swaps)
+		return
+	}
+	p := r.proposeMerges(calls)
+	if isWorthIt := len(swaps) > 0 || len(p.txn.GetSuccess()) > 0; isWorthIt && p.err == nil {
+		swaps = append(slices.Clip(swaps), p)
+	}
+	r.commit(swaps)
+	r.merges.release(calls)
+	for _, call := range calls {
+		call.planned <- p
+	}
+}
+
+// proposeMerges returns a proposal with only an error if it cannot plan them.
+func (r *replica) proposeMerges(calls []*mergeCall) (p *proposal) {
+	r.rationing.Lock()
+	defer r.rationing.Unlock()
+	err := r.withSnapshot(brief, 0, func(v snapshot) (err error) {
+		p, err = v.planMerges(calls, r.currentRation())
+		return err
+	})
+	if err != nil {
+		return &proposal{err: err}
+	}
+	return p
+}
 
 // planMerges sets the calls' replies, and returns the proposal on which they stand.
 func (v snapshot) planMerges(calls []*mergeCall, room ration) (_ *proposal, err error) {

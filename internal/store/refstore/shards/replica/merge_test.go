@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -57,8 +58,7 @@ func TestALeaderThatIsCutOffConfirmsNoMerge(t *testing.T) {
 		}
 	}
 	call := &mergeCall{merges: []refstore.Merge{{Set: set, Members: []refstore.Member{{Text: "x"}}, Most: 9}}}
-	call.reply = append(call.reply, proto.MergeAnswer{})
-	if err := leader.merge([]*mergeCall{call}); !errors.Is(err, proto.ErrNotNow) {
+	if err := leader.merge(t.Context(), call); !errors.Is(err, proto.ErrNotNow) {
 		t.Errorf("it ends in %v", err)
 	}
 }
@@ -74,5 +74,86 @@ func TestMergesThatOutgrowALogEntryAreAllApplied(t *testing.T) {
 		if found, err := f.Members(merges[i].Set, 1); got.Err != nil || len(found) != 1 {
 			t.Fatalf("merge %d ends in %v, and leaves %d members: %v", i, got.Err, len(found), err)
 		}
+	}
+}
+
+func callTo(sets ...string) *mergeCall {
+	call := new(mergeCall)
+	for _, name := range sets {
+		call.merges = append(call.merges, refstore.Merge{Set: refstore.Set{Name: name}})
+	}
+	return call
+}
+
+func TestASetIsInOneEntryAtATimeAndItsCallsTakeTurns(t *testing.T) {
+	q := mergeQueue{taken: map[refstore.Set]bool{}}
+	expect := func(add []*mergeCall, want ...*mergeCall) {
+		t.Helper()
+		for _, call := range add {
+			q.add(call)
+		}
+		if got := q.take(setsPerProposal, true); !slices.Equal(got, want) {
+			t.Fatalf("it gave %d calls, or the wrong ones, and not %d", len(got), len(want))
+		}
+	}
+	first, alike, both, later, other, gone := callTo("a"), callTo("a"), callTo("a", "b"), callTo("b"), callTo("c"), callTo("d")
+	gone.left.Store(true)
+	expect([]*mergeCall{first, alike}, first, alike)
+	expect([]*mergeCall{both, later, other, gone}, other)
+	q.release([]*mergeCall{first, alike})
+	expect(nil, both, later)
+	if len(q.waiting) > 0 {
+		t.Error("a call whose caller has left still waits")
+	}
+}
+
+func TestMergesThatComeWhileASwapWaitsShareItsEntry(t *testing.T) {
+	t.Parallel()
+	const calls = 20
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.NewFixture(), r.leader(1)
+	f.Set(f.Key("first"), "x")
+	release := leader.commits.Pause()
+	var writers sync.WaitGroup
+	var swapped proto.SwapReply
+	writers.Go(func() {
+		swapped, _ = leader.swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}})
+	})
+	for i := range calls {
+		call := &mergeCall{merges: []refstore.Merge{{Set: f.Family(fmt.Sprint(i % 5)), Members: []refstore.Member{{Text: fmt.Sprint(i)}}, Most: 9}}}
+		writers.Go(func() {
+			if err := leader.merge(t.Context(), call); err != nil || call.reply[0].Verdict != proto.Applied {
+				t.Errorf("a merge ends in %v: %v", call.reply, err)
+			}
+		})
+	}
+	grouptest.Await(t, "all to queue", func() bool {
+		leader.merges.mu.Lock()
+		defer leader.merges.mu.Unlock()
+		return len(leader.merges.waiting) == calls && leader.commits.Backlog() == 2
+	})
+	release()
+	writers.Wait()
+	for i := range 5 {
+		set := f.Family(fmt.Sprint(i))
+		stored := f.Store.Read(t.Context(), refstore.Query{Key: set.Tier(0)})[0]
+		if count := len(refstore.DecodeMembers(stored.Value, calls)); count != calls/5 || stored.Version != swapped.Version {
+			t.Errorf("a set has %d members at version %d, and the swap has %d", count, stored.Version, swapped.Version)
+		}
+	}
+}
+
+func TestAShardIsBusyOnlyWhileItsEntriesComeFast(t *testing.T) {
+	var p pace
+	now := time.Now()
+	after := func(entries int, apart time.Duration) (isBusy bool) {
+		for range entries {
+			now = now.Add(apart)
+			isBusy = p.count(now)
+		}
+		return isBusy
+	}
+	if after(1000, entryEvery) || after(burstEntries-1, 0) || !after(1000, entryEvery/2) || after(2*burstEntries, 2*entryEvery) {
+		t.Error("it was wrong")
 	}
 }

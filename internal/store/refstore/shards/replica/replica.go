@@ -55,14 +55,16 @@ type replica struct {
 	derived   *derived
 	writers   keyLocks
 	commits   batch.Batcher[*proposal]
-	merges    batch.Batcher[*mergeCall]
+	pace      pace
+	merges    mergeQueue
 	// full is set once the database has more than fullBytes in use, and atLimit once it has more than limitBytes.
 	full, atLimit         atomic.Bool
 	fullBytes, limitBytes atomic.Int64
-	// These are a ration's. Only the merge in flight uses the maps.
-	rationed atomic.Bool
-	paidAt   map[string]time.Time
-	grown    map[string]int64
+	// These are a ration's. rationing is held to use the maps.
+	rationed  atomic.Bool
+	rationing sync.Mutex
+	paidAt    map[string]time.Time
+	grown     map[string]int64
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
 	signature atomic.Pointer[pb.RequestOp]
 
@@ -88,13 +90,10 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.limitBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
-	r.merges = batch.Batcher[*mergeCall]{
-		Abandoned:   func(c *mergeCall) bool { return c.left.Load() },
-		MaxInFlight: 1, MaxWaiting: maxShardWriters, MaxWeight: setsPerProposal, Start: batch.InBackground(r.mergeAll),
-	}
+	r.merges.taken = map[refstore.Set]bool{}
 	r.commits = batch.Batcher[*proposal]{
-		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,
-		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
+		MaxInFlight: batch.PipelineDepth, Plenty: plentyOfSwaps,
+		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commitWithMerges),
 	}
 	return r
 }

@@ -73,7 +73,7 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, refusedOnce boo
 	if p == nil {
 		return refusal, err
 	}
-	if !r.commits.Add(p) { // The batch goes to commit, in commit.go.
+	if !r.commits.AddUnhurried(p, r.swapRest()) { // The batch goes to commitWithMerges.
 		return proto.SwapReply{Verdict: proto.Busy}, nil
 	}
 	// The keys stay locked until the batch ends, whatever becomes of the caller.
