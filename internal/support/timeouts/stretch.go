@@ -2,12 +2,12 @@ package timeouts
 
 import (
 	"context"
-	"errors"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/support/process"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // When most nodes are short of cores, or most disks are slow, every step is slow, and a fixed timeout would call a working shard
@@ -68,53 +68,43 @@ func Stretched(timeout time.Duration) time.Duration {
 
 // WithStretched is context.WithTimeout for a timeout that stretches, even if the strain comes after it began.
 func WithStretched(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	return withLimit(ctx, timeout, math.MaxInt64, func() time.Duration { return Stretched(timeout) })
+	l := newLimited(ctx, timeout, nil)
+	return l, l.stop
 }
 
 // WithLimit is context.WithTimeout for a timeout that may change. Once the least has passed, it asks what the limit now is.
 // It asks again each second, and ends early if the limit is back at the least.
 func WithLimit(ctx context.Context, least time.Duration, limit func() time.Duration) (context.Context, context.CancelFunc) {
-	return withLimit(ctx, least, time.Second, limit)
+	l := newLimited(ctx, least, limit)
+	return l, l.stop
 }
 
-func withLimit(ctx context.Context, least, askEvery time.Duration, limit func() time.Duration) (context.Context, context.CancelFunc) {
-	ending, cancel := context.WithCancelCause(ctx)
-	began := time.Now()
-	timer := time.AfterFunc(least, func() {
-		for granted := limit(); time.Since(began) < granted && ending.Err() == nil; {
-			select {
-			case <-time.After(min(granted-time.Since(began), askEvery)):
-			case <-ending.Done():
-			}
-			latest := limit()
-			if latest <= least {
-				break
-			}
-			granted = max(granted, latest)
-		}
-		cancel(context.DeadlineExceeded)
-	})
-	return limited{ctx, ending}, func() {
-		timer.Stop()
-		cancel(nil)
-	}
-}
-
-// limited has the values of a parent, and ends with another context. It hides that one from its children, which would
-// otherwise say that they were canceled when their time ran out.
+// limited is the context of either. Its limit is nil if that stretches.
 type limited struct {
-	context.Context
-	ending context.Context
+	watched
+	began time.Time
+	least time.Duration
+	limit func() time.Duration
 }
 
-func (c limited) Done() <-chan struct{} { return c.ending.Done() }
+func newLimited(ctx context.Context, least time.Duration, limit func() time.Duration) *limited {
+	l := &limited{began: time.Now(), least: least, limit: limit}
+	l.start(ctx, least, l.expire)
+	return l
+}
 
-func (c limited) AfterFunc(f func()) (stop func() bool) { return context.AfterFunc(c.ending, f) }
-
-func (c limited) Err() error {
-	err := c.ending.Err()
-	if err != nil && errors.Is(context.Cause(c.ending), context.DeadlineExceeded) {
-		return context.DeadlineExceeded
+// expire ends the context once its limit has passed.
+func (l *limited) expire() {
+	limit, askEvery := l.limit, time.Second
+	if limit == nil {
+		limit, askEvery = func() time.Duration { return Stretched(l.least) }, math.MaxInt64
 	}
-	return err
+	for granted := limit(); time.Since(l.began) < granted && wait.For(l.ending, min(granted-time.Since(l.began), askEvery)); {
+		latest := limit()
+		if latest <= l.least {
+			break
+		}
+		granted = max(granted, latest)
+	}
+	l.cancel(context.DeadlineExceeded)
 }

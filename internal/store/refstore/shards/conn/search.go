@@ -73,20 +73,13 @@ func (s *Shard) Describe() string {
 
 // UntilReplaced returns a context for a call to the member at addr. It ends once another is found to have taken over.
 func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) (context.Context, context.CancelFunc) {
-	ctx, abandon := context.WithCancel(ctx)
-	stalled := time.AfterFunc(m.Poll+timeouts.Stall+rpc.SlackPerQueueing*s.Pool.Calls.Queueing(), func() {
-		if !s.awaitTakeover(ctx, addr) {
-			return
-		}
-		if m.Once {
+	return timeouts.Watch(ctx, m.Poll+timeouts.Stall+rpc.SlackPerQueueing*s.Pool.Calls.Queueing(), func(ctx context.Context) bool {
+		replaced := s.awaitTakeover(ctx, addr)
+		if replaced && m.Once {
 			s.outwait(ctx, addr)
 		}
-		abandon()
+		return replaced
 	})
-	return ctx, func() {
-		stalled.Stop()
-		abandon()
-	}
 }
 
 // awaitTakeover searches until a member other than the one at addr is the target, or ctx ends. A new
