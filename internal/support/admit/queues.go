@@ -79,6 +79,8 @@ type Queues[K comparable] struct {
 
 	mu     sync.Mutex
 	queues map[K]*queue
+	// idle is the last to be forgotten. It counts no holders, and its memory goes to the next key.
+	idle *queue
 }
 
 type load struct {
@@ -143,8 +145,22 @@ func (l *Queues[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (
 	if err != nil {
 		return nil, err
 	}
+	return l.leaver(key, who, from, stage), nil
+}
+
+// TryEnter is Enter for a permit that is free. It returns nil if none is.
+func (l *Queues[K]) TryEnter(key K, who Caller, stage Stage) (leave func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, from, taken := l.take(key, who); taken {
+		return l.leaver(key, who, from, stage)
+	}
+	return nil
+}
+
+func (l *Queues[K]) leaver(key K, who Caller, from pool, stage Stage) func() {
 	began := time.Now()
-	return func() { l.leave(key, who, from, stage, time.Since(began)) }, nil
+	return func() { l.leave(key, who, from, stage, time.Since(began)) }
 }
 
 // with calls use under the lock, unless the key is idle.
@@ -244,18 +260,28 @@ func (l *Queues[K]) dismiss(at *queue, w *waiter, why error) {
 	w.answer <- why
 }
 
+// take gives the caller a permit of a key's queue, if some pool has one for them.
+func (l *Queues[K]) take(key K, who Caller) (at *queue, from pool, taken bool) {
+	if at = l.queues[key]; at == nil {
+		if at, l.idle = l.idle, nil; at == nil {
+			at = &queue{spares: newSpares(l.spares)}
+		}
+		*at = queue{reserve: at.reserve, spares: at.spares, window: l.window}
+		l.queues[key] = at
+	}
+	l.admitWaiters(at)
+	if from, taken = l.poolFor(at, who); taken {
+		l.count(at, who, from, +1)
+	}
+	return at, from, taken
+}
+
 // join gives the caller a permit from some pool, or refuses them, or returns their place in the backlog.
 func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, from pool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := l.queues[key]
-	if at == nil {
-		at = &queue{spares: newSpares(l.spares), window: l.window}
-		l.queues[key] = at
-	}
-	l.admitWaiters(at)
-	if from, open := l.poolFor(at, who); open {
-		l.count(at, who, from, +1)
+	at, from, taken := l.take(key, who)
+	if taken {
 		return nil, from, nil
 	}
 	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
@@ -330,5 +356,6 @@ func (l *Queues[K]) leave(key K, who Caller, from pool, stage Stage, took time.D
 func (l *Queues[K]) forgetIfIdle(key K, at *queue) {
 	if !at.watched && at.running+at.reserve.inUse+at.spares.inUse == 0 {
 		delete(l.queues, key)
+		l.idle = at
 	}
 }

@@ -2,7 +2,7 @@ package admit
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,16 +41,32 @@ func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave 
 	if err != nil {
 		return nil, err
 	}
-	began := time.Now()
-	end := sync.OnceFunc(func() {
-		g.adjustWindow(who.Credential, usual, time.Since(began))
-		vacate()
-	})
-	lapse := time.AfterFunc(lease, end)
-	return func() {
-		lapse.Stop()
-		end()
-	}, nil
+	p := &place{gate: g, credential: who.Credential, usual: usual, began: time.Now(), vacate: vacate}
+	p.lapse = time.AfterFunc(lease, p.end)
+	return p.leave, nil
+}
+
+// place is one request's in a window.
+type place struct {
+	gate       *Gate
+	credential string
+	usual      int
+	began      time.Time
+	lapse      *time.Timer
+	vacate     func()
+	ended      atomic.Bool
+}
+
+func (p *place) leave() {
+	p.lapse.Stop()
+	p.end()
+}
+
+func (p *place) end() {
+	if !p.ended.Swap(true) {
+		p.gate.adjustWindow(p.credential, p.usual, time.Since(p.began))
+		p.vacate()
+	}
 }
 
 func (g *Gate) handshakeTrend() (inBurst, overloaded bool) {
