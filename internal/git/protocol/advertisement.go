@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -190,6 +191,9 @@ func appendID(ids *[]object.ID, text []byte) error {
 		text = text[:end]
 	}
 	id, err := parseID(text)
+	if len(*ids) == 1 { // There is one, or else a round of the negotiation.
+		*ids = slices.Grow(*ids, 15)
+	}
 	*ids = append(*ids, id)
 	return err
 }

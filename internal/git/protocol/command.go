@@ -14,16 +14,19 @@ type Command struct {
 	Capabilities Capabilities
 
 	arguments *Reader // nil if there are none
+	// first is where Capabilities begins.
+	first [2]string
 }
 
 // ReadCommand reads up to the arguments. It returns io.EOF if the client has no more to ask.
 func ReadCommand(r *Reader) (*Command, error) {
 	c := new(Command)
+	c.Capabilities = c.first[:0]
 	end, err := r.Section(bounded(maxCommandBytes, func(line []byte) error {
 		if name, ok := bytes.CutPrefix(line, []byte("command=")); ok {
-			c.Name = string(name)
+			c.Name = word(name)
 		} else {
-			c.Capabilities = append(c.Capabilities, string(line))
+			c.Capabilities = append(c.Capabilities, word(line))
 		}
 		return nil
 	}))
@@ -41,6 +44,16 @@ func ReadCommand(r *Reader) (*Command, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// word is string(text), with no allocation for what nearly every request says.
+func word(text []byte) string {
+	for _, usual := range [...]string{"ls-refs", "fetch", "object-format=sha1"} {
+		if string(text) == usual {
+			return usual
+		}
+	}
+	return string(text)
 }
 
 func (c *Command) readArguments(maxBytes int, visit func(line []byte) error) error {

@@ -24,6 +24,9 @@ func (c *Command) LsRefs() (*LsRefsRequest, error) {
 func (l *LsRefsRequest) addArgument(line []byte) error {
 	switch key, value := cutWord(line); string(key) {
 	case "ref-prefix":
+		if l.Prefixes == nil {
+			l.Prefixes = make([]string, 0, 8) // Git sends six for a name, and two of its own.
+		}
 		// What is left of a long prefix matches no ref either.
 		l.Prefixes = append(l.Prefixes, string(value[:min(len(value), 2*MaxRefNameBytes)]))
 	case "symrefs":

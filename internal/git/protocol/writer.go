@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"sync"
 
 	"coppice.dev/coppice/internal/git/object"
 )
@@ -18,9 +19,14 @@ type Writer struct {
 	buf   []byte
 	start int // of the open packet in buf
 	err   error
-	// first is where buf begins, which saves an allocation.
+	// first is where buf begins, which saves an allocation. Once that is half full, buf is in large until the next Send.
 	first [256]byte
+	large *largeBuffer
 }
+
+type largeBuffer [sendBytes + 4<<10]byte
+
+var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
 
 // NewWriter writes packets to w.
 func NewWriter(w io.Writer) *Writer {
@@ -58,7 +64,10 @@ func (w *Writer) Send() error {
 	if w.err == nil && len(w.buf) > 0 {
 		_, w.err = w.w.Write(w.buf)
 	}
-	w.buf = w.buf[:0]
+	if w.large != nil {
+		largeBuffers.Put(w.large)
+	}
+	w.buf, w.large = w.first[:0], nil
 	return w.err
 }
 
@@ -66,6 +75,10 @@ func (w *Writer) Send() error {
 func (w *Writer) Err() error { return w.err }
 
 func (w *Writer) open() *Writer {
+	if w.large == nil && len(w.buf) > len(w.first)/2 {
+		w.large = largeBuffers.Get().(*largeBuffer)
+		w.buf = append(w.large[:0], w.buf...)
+	}
 	w.start = len(w.buf)
 	return w.text("....")
 }
