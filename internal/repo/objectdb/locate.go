@@ -47,16 +47,12 @@ type Awaited struct{ inVain atomic.Bool }
 // GiveUp has the request's searches wait only briefly for a shard from now on.
 func (a *Awaited) GiveUp() { a.inVain.Store(true) }
 
-type indexerWaitKey struct{}
-
-// OnIndexerWait has Locate call f before it waits for a table to be built, so that a request can give up what others need. If f fails,
-// so does the search. It may be called from several goroutines at once.
-func OnIndexerWait(ctx context.Context, f func(context.Context) error) context.Context {
-	return context.WithValue(ctx, indexerWaitKey{}, f)
-}
+// IndexerWaitKey is the key of a func(context.Context) error in a context. Locate calls that before it waits for a table to be built,
+// so that a request can give up what others need. If it fails, so does the search. It may be called from several goroutines at once.
+type IndexerWaitKey struct{}
 
 func beforeIndexerWait(ctx context.Context) error {
-	if f, ok := ctx.Value(indexerWaitKey{}).(func(context.Context) error); ok {
+	if f, ok := ctx.Value(IndexerWaitKey{}).(func(context.Context) error); ok {
 		return f(ctx)
 	}
 	return nil

@@ -25,7 +25,7 @@ var crossOrigin http.CrossOriginProtection
 // authenticate learns who makes an HTTP request.
 func (g *Gateway) authenticate(c *Call, r *http.Request) error {
 	user, token, basic := r.BasicAuth()
-	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "token") {
+	if scheme, value, _ := strings.Cut(field(r, "Authorization"), " "); strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "token") {
 		token = value
 	} else if token == "" || token == "x-oauth-basic" {
 		user, token = "", user // as in https://TOKEN@host, or with the password that GitHub's clients then give
@@ -90,19 +90,23 @@ func (c *Call) Recheck() error {
 
 // stands is Recheck, except that expiry does not count, nor a key's retirement after that.
 func (c *Call) stands() error {
-	return unauthorized(c.resolve(context.Background())) // A call to an issuer has its own timeout.
+	return unauthorized(c.permits.gateway.resolve(context.Background(), c.issue())) // A call to an issuer has its own timeout.
 }
 
-// resolve judges the credential of the caller, or of their link, by this node's copy of the catalog.
-func (c *Call) resolve(ctx context.Context) error {
-	issue := c.Who.Issue().Lasting()
+// issue is the credential of the caller, or of their link.
+func (c *Call) issue() auth.Issue {
 	if c.link != nil {
-		issue = *c.link
+		return *c.link
 	}
+	return c.Who.Issue().Lasting()
+}
+
+// resolve judges a credential by this node's copy of the catalog.
+func (g *Gateway) resolve(ctx context.Context, issue auth.Issue) error {
 	if issue.ID == "" {
 		return nil
 	}
-	return c.permits.gateway.Tokens.Confirm(ctx, issue)
+	return g.Tokens.Confirm(ctx, issue)
 }
 
 var errBehind = Problemf(http.StatusServiceUnavailable,

@@ -180,6 +180,8 @@ type permits struct {
 	// mu guards leaves, since any goroutine that works for the request may find that it is long.
 	mu     sync.Mutex
 	leaves []func()
+	// first is where leaves begins.
+	first [4]func()
 }
 
 func enter[K comparable](ctx context.Context, p *permits, queues *admit.Queues[K], key K, stage admit.Stage) error {
@@ -193,6 +195,9 @@ func enter[K comparable](ctx context.Context, p *permits, queues *admit.Queues[K
 func (p *permits) onEnd(leave func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.leaves == nil {
+		p.leaves = p.first[:0]
+	}
 	p.leaves = append(p.leaves, leave)
 }
 

@@ -88,7 +88,7 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 		advertiser = protocol.NewAdvertiser(w, firstPushCapabilities)
 		advertiser.HaveNothing()
 	}
-	numbered := !x.stateless || protocol.KeepsOneIDPerName(x.userAgent) // Over SSH a client has not yet said what it is.
+	numbered := !x.stateless || protocol.KeepsOneIDPerName(x.request.UserAgent()) // Over SSH a client has not yet said what it is.
 	for i, commit := range listing.Haves {
 		advertiser.Have(commit)
 		if numbered {

@@ -28,25 +28,17 @@ var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readBody gives an exchange its input. A short body is read now, before the request is admitted,
 // so that a slow client holds up no one.
-func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, control *http.ResponseController) error {
-	body := &pacedReader{
-		allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline, trace: &x.trace},
-		r:         r.Body, ended: x.revoked,
-	}
+func (g *Gateway) readBody(ctx context.Context, x *exchange, w http.ResponseWriter, r *http.Request) error {
+	body := &pacedBody(w, r).pacedReader
+	body.trace, body.ended = &x.trace, x.revoked
 	x.in = body
 	size := r.ContentLength
 	charge := max(0, size-freeBufferedBytes)
 	isSmall := size >= 0 && size <= maxBufferedBytes
 	if isSmall && g.admission.buffers.TryAcquire(charge) {
-		buf := bodyBuffers.Get().(*bytes.Buffer)
-		x.in, x.buffered = buf, true
-		x.releaseInput = func() {
-			buf.Reset()
-			bodyBuffers.Put(buf)
-			g.admission.buffers.Release(charge)
-		}
-		buf.Grow(int(size) + bytes.MinRead)
-		if _, err := buf.ReadFrom(lateCounter{body, x}); err != nil {
+		x.body, x.bodyCharge = bodyBuffers.Get().(*bytes.Buffer), charge
+		x.in, x.buffered = x.body, true
+		if err := x.readAll(body, int(size)); err != nil {
 			return err
 		}
 	}
@@ -70,7 +62,7 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 		}
 		x.in, x.streamed = bufio.NewReaderSize(body, uploadReadBytes), body
 	}
-	switch encoding := r.Header.Get("Content-Encoding"); encoding {
+	switch encoding := field(r, "Content-Encoding"); encoding {
 	case "", "identity":
 		return nil
 	case "gzip", "x-gzip":
@@ -85,18 +77,20 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 	}
 }
 
-// lateCounter counts an exchange's lateBytes.
-type lateCounter struct {
-	body io.Reader
-	x    *exchange
-}
-
-func (l lateCounter) Read(p []byte) (int, error) {
-	n, err := l.body.Read(p)
-	if l.x.Who.Expired() {
-		l.x.lateBytes += n
+// readAll fills an exchange's body, and counts its lateBytes.
+func (x *exchange) readAll(from *pacedReader, size int) error {
+	for {
+		x.body.Grow(max(size-x.body.Len(), 0) + 1)
+		room := x.body.AvailableBuffer()
+		n, err := from.Read(room[:cap(room)])
+		x.body.Write(room[:n])
+		if x.Who.Expired() {
+			x.lateBytes += n
+		}
+		if err != nil {
+			return ignoreEOF(err)
+		}
 	}
-	return n, err
 }
 
 // cameInTime reports whether all that has been taken from the input arrived before the credential expired.

@@ -35,7 +35,7 @@ func (g *Gateway) serveParts(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return err
 		}
-		err = g.recipes.Send(r.Context(), paced(w, http.NewResponseController(w)), grant, c.caller(), request)
+		err = g.recipes.Send(r.Context(), paced(w), grant, c.caller(), request)
 		if errors.Is(err, recipe.ErrBadLink) {
 			return errBadLink
 		}

@@ -57,20 +57,20 @@ type Call struct {
 	admitted, mustTell bool
 	// vetted is set once some part of the answer may have left.
 	vetted atomic.Bool
-	// returned is set once the work has.
-	returned atomic.Bool
 	// vouchedFor is how long after start its answer may flow, before the node must show again that it is in touch.
 	vouchedFor atomic.Int64
 	// status is that of an answer that the work wrote for itself, if any.
 	status int
+	// headers are those of its answer over HTTP.
+	headers [3]string
 }
 
-// begin starts a request. The op labels its metrics, so it must not come from the client.
+// begin starts a request in a new Call. The op labels its metrics, so it must not come from the client.
 func (g *Gateway) begin(c *Call, op, from string) *Call {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
 	host, _, _ := net.SplitHostPort(from) // Without it, a push may only upload more.
-	*c = Call{ID: hex.EncodeToString(id[:]), Caller: advertise.Caller{Address: host}, op: op, from: from, start: time.Now()}
+	c.ID, c.Address, c.op, c.from, c.start = hex.EncodeToString(id[:]), host, op, from, time.Now()
 	c.permits.gateway, c.permits.call = g, c
 	return c
 }

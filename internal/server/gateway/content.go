@@ -44,16 +44,23 @@ func (c *Call) Download(ctx context.Context, w http.ResponseWriter, write func(i
 	if err := c.permits.download(ctx); err != nil {
 		return false, err
 	}
-	pace := allowance{limit: readStallLimit, setDeadline: http.NewResponseController(w).SetWriteDeadline}
-	out := bufio.NewWriterSize(&pacedWriter{allowance: pace, write: func(p []byte) (int, error) {
-		begun = true
-		return w.Write(p)
-	}}, downloadBufferBytes)
+	to := &notingWriter{Writer: w}
+	out := bufio.NewWriterSize(&pacedWriter{allowance: allowance{limit: readStallLimit, deadline: &flushing{w}}, w: to}, downloadBufferBytes)
 	err := write(out)
 	if err == nil {
 		err = out.Flush()
 	}
-	return begun, err
+	return to.begun, err
+}
+
+type notingWriter struct {
+	io.Writer
+	begun bool
+}
+
+func (w *notingWriter) Write(p []byte) (int, error) {
+	w.begun = true
+	return w.Writer.Write(p)
 }
 
 // Push is Swap to a commit that a pack brings, with the options of "git push -o".

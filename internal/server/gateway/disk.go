@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"net/http"
 	"time"
 
@@ -40,21 +39,19 @@ func (w *diskWatchdog) isHeldUp(progress int64) bool {
 	return time.Since(w.since) >= diskStallLimit
 }
 
-// giveUpOnDisk ends a request's work. No system call can be cancelled, so work that does not return loses its connection.
-func (c *Call) giveUpOnDisk(ctx context.Context, cancel context.CancelCauseFunc, onlyReads bool) {
-	if onlyReads {
-		cancel(errDiskStoppedRead)
-	} else {
-		cancel(errDiskStoppedChange)
-	}
-	time.AfterFunc(returnLimit, func() {
-		defer panics.Catch(nil)
-		switch conn := connOf(ctx); {
-		case c.returned.Load():
-		case c.hangUp != nil:
-			c.hangUp()
-		case conn != nil:
-			conn.Close()
+// giveUpOnDisk returns why a job ends. No system call can be cancelled, so work that does not return loses its connection.
+func (j *job) giveUpOnDisk() error {
+	panics.AfterFunc(returnLimit, func() {
+		switch {
+		case j.returned.Load():
+		case j.call.hangUp != nil:
+			j.call.hangUp()
+		case j.conn != nil:
+			j.conn.Close()
 		}
 	})
+	if j.onlyReads {
+		return errDiskStoppedRead
+	}
+	return errDiskStoppedChange
 }

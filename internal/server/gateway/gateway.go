@@ -8,10 +8,12 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -90,6 +92,7 @@ type Gateway struct {
 	admission  *admission
 	contention *contention
 	logs       *logs
+	watcher    watcher
 	// forwarding limits the rate of fetches that go to the leader of a branch's shard.
 	forwarding *admit.Pacer
 	recipes    *recipe.Server
@@ -126,8 +129,9 @@ type exchange struct {
 	streamed *pacedReader
 	// encoded is set if in is larger than what the client sent.
 	encoded bool
-	// releaseInput, if set, gives back the memory of a buffered request.
-	releaseInput func()
+	// body, until it is released, has a buffered request, for which bodyCharge is taken from the node's buffers.
+	body       *bytes.Buffer
+	bodyCharge int64
 	// leaveStream is set if the request has a permit from admitStream.
 	leaveStream func()
 	out         output
@@ -136,10 +140,8 @@ type exchange struct {
 	stateless bool
 	// cacheRoom is what a distant cache has said that it can take of a recipe, if one has passed the request on.
 	cacheRoom int64
-	// origin is the scheme and host that the client used, if it came over HTTP.
-	origin string
-	// userAgent is the header of that name.
-	userAgent string
+	// request is set over HTTP.
+	request *http.Request
 	// packUnread is set while the client may still be sending a pack.
 	packUnread bool
 	// told is set once the client has been told how the exchange ended.
@@ -181,9 +183,11 @@ func (g *Gateway) serveExchange(ctx context.Context, x *exchange, identify func(
 // releaseShared gives back the permits and memory that other requests may be waiting for.
 func (x *exchange) releaseShared() {
 	x.permits.end()
-	if x.releaseInput != nil {
-		x.releaseInput()
-		x.in, x.releaseInput = nil, nil
+	if x.body != nil {
+		x.body.Reset()
+		bodyBuffers.Put(x.body)
+		x.permits.gateway.admission.buffers.Release(x.bodyCharge)
+		x.in, x.body = nil, nil
 	}
 }
 

@@ -54,7 +54,7 @@ func storedBlock(length int, last bool) []byte {
 
 // acceptsGzip reads a request's Accept-Encoding.
 func acceptsGzip(r *http.Request) bool {
-	for coding := range strings.SplitSeq(r.Header.Get("Accept-Encoding"), ",") {
+	for coding := range strings.SplitSeq(field(r, "Accept-Encoding"), ",") {
 		if name, weight, _ := strings.Cut(coding, ";"); strings.TrimSpace(name) == "gzip" {
 			return weight == "" || strings.ContainsAny(weight, "123456789")
 		}

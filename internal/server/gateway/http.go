@@ -63,7 +63,9 @@ func routeOf(r *http.Request) (route, bool) {
 	return route{}, false
 }
 
-func isService(name string) bool { return contentTypes[route{service: name}] != nil }
+func isService(name string) bool {
+	return name == serviceFetch || name == servicePush || name == serviceArchive
+}
 
 func (route route) op() (string, auth.Access) {
 	switch {
@@ -91,10 +93,10 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	defer x.close()
 	call := x.Call
 	call.noteProxy(r.Header["X-Forwarded-For"]...)
-	call.traceparent = r.Header.Get("Traceparent")
+	call.traceparent = field(r, "Traceparent")
 	call.bodyBytes = min(max(r.ContentLength, 0), freeBufferedBytes)
-	control, header := http.NewResponseController(w), w.Header()
-	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
+	header := w.Header()
+	x.encoded = strings.HasSuffix(field(r, "Content-Encoding"), "gzip")
 
 	problem := g.serveExchange(ctx, x, func() error {
 		err := g.authenticate(call, r)
@@ -103,10 +105,10 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		}
 		return cmp.Or(err, route.checkService())
 	}, func(ctx context.Context) error {
-		client := paced(w, control)
+		client := paced(w)
 		client.trace, x.out.client = &call.trace, client
-		x.stateless, x.origin, x.userAgent = true, Origin(r), r.UserAgent()
-		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
+		x.stateless, x.request = true, r
+		header["Cache-Control"], header["X-Request-Id"] = noCache, call.headerOf(0, call.ID)
 		header["Content-Type"] = contentTypes[route.kind()]
 		if op != opPush && acceptsGzip(r) {
 			x.out.header = header
@@ -114,7 +116,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		if isFromCache(r) {
 			x.noteCache(r)
 		}
-		return g.exchangeHTTP(ctx, x, r, route, control)
+		return g.exchangeHTTP(ctx, x, w, r, route)
 	})
 	if problem != nil {
 		if !call.admitted || route.advertisement && x.out.retract() {
@@ -128,37 +130,18 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	}
 	x.out.end()
 	if !x.out.begun {
-		header["Content-Length"] = []string{strconv.Itoa(len(x.out.held))}
+		header["Content-Length"] = call.headerOf(1, strconv.Itoa(len(x.out.held)))
 	}
 	_ = x.out.flush() // A client that has gone needs no answer.
 }
 
-// paced is for an answer that may last long, to a client that must keep up. It sends each write at once.
-func paced(w http.ResponseWriter, control *http.ResponseController) *pacedWriter {
-	_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
-	return &pacedWriter{
-		allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-		write:     func(p []byte) (int, error) { return sendNow(w, p) },
-	}
-}
-
-func sendNow(w http.ResponseWriter, p []byte) (int, error) {
-	n, err := w.Write(p)
-	if err != nil {
-		return n, err
-	}
-	return n, http.NewResponseController(w).Flush()
-}
-
-func (g *Gateway) exchangeHTTP(
-	ctx context.Context, x *exchange, r *http.Request, route route, control *http.ResponseController,
-) error {
-	version := protocol.Version(r.Header.Get("Git-Protocol"))
+func (g *Gateway) exchangeHTTP(ctx context.Context, x *exchange, w http.ResponseWriter, r *http.Request, route route) error {
+	version := protocol.Version(field(r, "Git-Protocol"))
 	if route.advertisement {
 		x.buffered = true
 		return g.advertise(ctx, x, route.service, version)
 	}
-	switch err := g.readBody(ctx, x, r, control); {
+	switch err := g.readBody(ctx, x, w, r); {
 	case err != nil && route.service == servicePush:
 		return x.tellOnSideband(err)
 	case err != nil:
@@ -174,6 +157,7 @@ func (g *Gateway) exchangeHTTP(
 }
 
 var (
+	challenge    = []string{`Basic realm="Coppice"`}
 	noCache      = []string{"no-cache, max-age=0, must-revalidate"}
 	contentTypes = map[route][]string{
 		{service: servicePush, advertisement: true}:  {"application/x-git-receive-pack-advertisement"},
@@ -183,6 +167,20 @@ var (
 		{service: serviceArchive}:                    {"application/x-git-upload-archive-result"},
 	}
 )
+
+// field is r.Header.Get for a name that is canonical already.
+func field(r *http.Request, name string) string {
+	if values := r.Header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// headerOf returns a value as a header holds it, in one of the call's places for those.
+func (c *Call) headerOf(place int, value string) []string {
+	c.headers[place] = value
+	return c.headers[place : place+1 : place+1]
+}
 
 // kind is the route without its repository.
 func (route route) kind() route {
@@ -197,12 +195,11 @@ func refuseHTTP(w http.ResponseWriter, call *Call, problem *Problem) {
 
 func writeRefusal(w http.ResponseWriter, call *Call, problem *Problem, contentType, text string) {
 	header := w.Header()
-	header.Set("Content-Length", strconv.Itoa(len(text)))
-	header.Set("Content-Type", contentType)
-	header.Set("X-Request-Id", call.ID)
+	header["X-Request-Id"], header["Content-Length"] = call.headerOf(0, call.ID), call.headerOf(1, strconv.Itoa(len(text)))
+	header["Content-Type"] = call.headerOf(2, contentType)
 	switch problem.Status {
 	case http.StatusUnauthorized:
-		header.Set("WWW-Authenticate", `Basic realm="Coppice"`)
+		header["Www-Authenticate"] = challenge
 	case http.StatusServiceUnavailable:
 		header.Set("Retry-After", "2")
 	case http.StatusTooManyRequests:

@@ -46,7 +46,7 @@ func (g *Gateway) lfsUpload(w http.ResponseWriter, r *http.Request, c *Call) err
 		return err
 	}
 	c.Quota.Overdraw(quota.Bytes, refUpdateBytes)
-	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
+	body := pacedBody(w, r)
 	err = lfsdb.Put(ctx, g.ObjectDB, c.Repo.ID, file, &byteQuota{account: c.Quota, upload: body}, ifDeleted(r), g.Permit(c))
 	_ = control.SetWriteDeadline(time.Now().Add(httpStallLimit))
 	return explainLFS(err)
@@ -92,7 +92,7 @@ func (g *Gateway) lfsDownload(w http.ResponseWriter, r *http.Request, c *Call) e
 		return nil
 	}
 	w.WriteHeader(status)
-	out := bufio.NewWriterSize(paced(w, control), int(min(to-from, lfsWriteBytes)))
+	out := bufio.NewWriterSize(paced(w), int(min(to-from, lfsWriteBytes)))
 	var steps *recipe.Writer
 	if record.IsSoundFile() {
 		steps = g.beginFileRecipe(r, out, c, to-from)

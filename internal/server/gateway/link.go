@@ -75,7 +75,7 @@ func (g *Gateway) checkSignedURL(c *Call, r *http.Request) error {
 
 // checkHolder resolves the credential of a link whose signature is sound.
 func (g *Gateway) checkHolder(ctx context.Context, c *Call) error {
-	err := g.recognise(ctx, func() error { return c.resolve(ctx) })
+	err := g.recognise(ctx, func() error { return g.resolve(ctx, c.issue()) })
 	if isUnauthorized(err) {
 		return errBadLink
 	}

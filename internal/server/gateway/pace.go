@@ -17,10 +17,18 @@ const minBytesPerSecond = 1 << 10
 // moves earns some back, so it runs out for a client that has stalled and for one that only drips.
 type allowance struct {
 	limit, spent time.Duration
-	// setDeadline makes the transfer under way fail at a time, or never if that is zero.
-	setDeadline func(time.Time) error
-	trace       *trace.Trace
+	deadline
+	trace *trace.Trace
 }
+
+type deadline interface {
+	// setDeadline makes the transfer under way fail at a time, or never if that is zero.
+	setDeadline(time.Time) error
+}
+
+type deadlineFunc func(time.Time) error
+
+func (f deadlineFunc) setDeadline(t time.Time) error { return f(t) }
 
 // queuedFor uses up most of the allowance of a client that has had time to send before it was read. So a queue of
 // clients that drip drains quickly, while any other has its bytes ready and earns the allowance back.
@@ -78,17 +86,63 @@ func (r *pacedReader) Read(p []byte) (n int, err error) {
 // pacedWriter writes to a client that must keep up.
 type pacedWriter struct {
 	allowance
-	write func([]byte) (int, error)
-	err   error
+	w   io.Writer
+	err error
 }
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	if w.err != nil {
 		return 0, w.err
 	}
-	n, err := w.transfer(w.write, p)
+	n, err := w.transfer(w.w.Write, p)
 	if err != nil {
 		w.err = Problemf(statusClientGone, "the client stopped reading: %v", err)
 	}
 	return n, w.err
+}
+
+// httpAnswer is a pacedWriter for HTTP. It sends each write at once.
+type httpAnswer struct {
+	pacedWriter
+	to flushing
+}
+
+// paced is for an answer that may last long, to a client that must keep up.
+func paced(w http.ResponseWriter) *httpAnswer {
+	a := &httpAnswer{to: flushing{w}}
+	a.pacedWriter = pacedWriter{allowance: allowance{limit: readStallLimit, deadline: &a.to}, w: &a.to}
+	_ = a.setDeadline(time.Time{}) // Each write sets its own.
+	return a
+}
+
+type flushing struct{ w http.ResponseWriter }
+
+func (f *flushing) setDeadline(t time.Time) error {
+	return http.NewResponseController(f.w).SetWriteDeadline(t)
+}
+
+func (f *flushing) Write(p []byte) (int, error) {
+	n, err := f.w.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, http.NewResponseController(f.w).Flush()
+}
+
+// httpBody is a pacedReader for HTTP.
+type httpBody struct {
+	pacedReader
+	from reading
+}
+
+func pacedBody(w http.ResponseWriter, r *http.Request) *httpBody {
+	b := &httpBody{from: reading{w}}
+	b.pacedReader = pacedReader{allowance: allowance{limit: httpStallLimit, deadline: &b.from}, r: r.Body}
+	return b
+}
+
+type reading struct{ w http.ResponseWriter }
+
+func (r *reading) setDeadline(t time.Time) error {
+	return http.NewResponseController(r.w).SetReadDeadline(t)
 }

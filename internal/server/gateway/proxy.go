@@ -60,7 +60,7 @@ func Origin(r *http.Request) string {
 
 // firstValue returns what the proxy that is nearest to the client put in a header.
 func firstValue(r *http.Request, header string) string {
-	value, _, _ := strings.Cut(r.Header.Get(header), ",")
+	value, _, _ := strings.Cut(field(r, header), ",")
 	return strings.TrimSpace(value)
 }
 

@@ -51,7 +51,7 @@ func (s *SSHServer) serveSession(ctx context.Context, socket net.Conn, conn *ssh
 		Gateway: s.gateway, who: identityOf(conn), socket: socket, hangUp: hangUp,
 		from: conn.RemoteAddr().String(), forwardedFor: backlog.client,
 		in:  bufio.NewReader(in),
-		out: &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
+		out: &pacedWriter{allowance: sshAllowance(hangUp), w: channel},
 		keepAlive: sshKeepAlive{allowance: &in.allowance, ping: func() error {
 			_, err := channel.SendRequest("keepalive@openssh.com", true, nil) // Even a refusal is an answer.
 			return err
@@ -104,13 +104,13 @@ func closeChannel(channel ssh.Channel, requests <-chan *ssh.Request, hangUp func
 func sshAllowance(hangUp func()) allowance {
 	timer := time.AfterFunc(sshStallLimit, hangUp)
 	timer.Stop()
-	return allowance{limit: sshStallLimit, setDeadline: func(deadline time.Time) error {
+	return allowance{limit: sshStallLimit, deadline: deadlineFunc(func(deadline time.Time) error {
 		timer.Stop()
 		if !deadline.IsZero() {
 			timer.Reset(time.Until(deadline))
 		}
 		return nil
-	}}
+	})}
 }
 
 // awaitCommand reads requests up to the one that says what to run.

@@ -124,7 +124,10 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 
 func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
 	req := g.fetchBy(x.Call)
-	req.Args, req.Origin, req.Flush = args, x.origin, x.out.sendEarly
+	req.Args, req.Flush = args, x.out.sendEarly
+	if x.request != nil && len(args.URIProtocols) > 0 {
+		req.Origin = Origin(x.request)
+	}
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) }
 	if x.cacheRoom > 0 && g.recipes.Works() {
 		req.Recipes, req.RecipeBytes, req.Idle = g.recipes, x.cacheRoom, func() { x.idle(ctx) }

@@ -85,6 +85,10 @@ func (p *permits) enterWindow(ctx context.Context, w window) error {
 	if p.call.op == opListRefs && !w.isForeseen {
 		stage = admit.Unforeseen
 	}
+	if leave := p.gateway.admission.shards.TryEnter(w.shard, p.call.caller(), stage); leave != nil { // That spares a context.
+		p.onEnd(leave)
+		return nil
+	}
 	if w.isOptional {
 		patience = timeouts.Failover
 	}

@@ -5,21 +5,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/wait"
 )
-
-// recheckInterval is how long a request may outlive its client or its credential.
-const recheckInterval = 250 * time.Millisecond
 
 // Proof is how a node learns that its copy of the credentials is recent. One that is cut off hears of no revocation.
 type Proof int
@@ -78,42 +71,26 @@ func (g *Gateway) admit(ctx context.Context, c *Call) error {
 	return err
 }
 
-// run gives work its budget. Whenever that has it wait, the request is long.
+// run gives work its budget, and has it watched (watch.go). Whenever its budget has it wait, the request is long.
 func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) error) error {
-	ctx = objectdb.OnIndexerWait(ctx, c.permits.awaiting(theIndexer))
-	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.permits.awaiting(theBucket)))
-	defer cancel(nil)
-	onlyReads := c.limits == &budget.Fetch && c.op != opLFSUpload
+	j := &job{
+		Context: ctx, call: c, conn: connOf(ctx), credential: c.Who.ID, issue: c.issue(),
+		onlyReads: c.limits == &budget.Fetch && c.op != opLFSUpload, watchdog: diskWatchdog{diskFailed: g.DiskFailed},
+	}
 	if c.Who.Access == auth.Admin && c.limits != &budget.Operator {
 		c.limits = &budget.Admin
 	}
-	metered, spent := budget.Start(refstore.WithDeadline(watched), budget.Request{
+	ctx, j.cancel = context.WithCancelCause(j)
+	defer j.cancel(nil)
+	ctx, j.spent = budget.Start(ctx, budget.Request{
 		Caller: c.caller(), IsSubject: c.Who.Subject != "", Limits: *c.limits, BeforeWait: c.permits.becomeLong,
 	})
-	defer spent.End()
-	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel, spent, onlyReads) })
-	defer watch.Stop()
-	defer c.returned.Store(true)
-	err := work(metered)
-	c.workBytes = spent.Progress()
-	return withCause(metered, err)
-}
-
-// watch ends a request's work, on every node, once its credential is revoked. It also looks for a client that has left,
-// which the transport may not notice, sheds a read if the node is nearly out of memory, and ends what a failed disk holds up.
-func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc, spent *budget.Budget, onlyReads bool) {
-	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
-	defer panics.Catch(nil)
-	watchdog := diskWatchdog{diskFailed: c.permits.gateway.DiskFailed, since: time.Now()}
-	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
-		if err := c.abandoned(ctx); err != nil {
-			cancel(err)
-		} else if onlyReads && budget.Memory.Sheds(c.Who.ID) {
-			cancel(errOverloaded)
-		} else if watchdog.isHeldUp(spent.Progress()) {
-			c.giveUpOnDisk(ctx, cancel, onlyReads)
-		}
-	}
+	defer j.spent.End()
+	g.watcher.add(j)
+	defer g.watcher.remove(j)
+	err := work(ctx)
+	c.workBytes = j.spent.Progress()
+	return withCause(ctx, err)
 }
 
 // abandoned returns an error if the request's client has left, or its credential has been revoked.
@@ -136,8 +113,10 @@ func (c *Call) Awaited() error {
 }
 
 // revoked is stands, but passes a credential that cannot be judged just now.
-func (c *Call) revoked() error {
-	if err := c.stands(); isUnauthorized(err) {
+func (c *Call) revoked() error { return c.permits.gateway.revoked(c.issue()) }
+
+func (g *Gateway) revoked(issue auth.Issue) error {
+	if err := unauthorized(g.resolve(context.Background(), issue)); isUnauthorized(err) {
 		return err
 	}
 	return nil

@@ -18,19 +18,20 @@ type Deadline struct {
 	failed atomic.Bool
 }
 
-type deadlineKey struct{}
+// DeadlineKey is the key of a *Deadline in a context.
+type DeadlineKey struct{}
 
 // WithDeadline returns the context of a request, unless ctx is one already.
 func WithDeadline(ctx context.Context) context.Context {
 	if DeadlineOf(ctx) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, deadlineKey{}, new(Deadline))
+	return context.WithValue(ctx, DeadlineKey{}, new(Deadline))
 }
 
 // DeadlineOf returns the request's.
 func DeadlineOf(ctx context.Context) *Deadline {
-	d, _ := ctx.Value(deadlineKey{}).(*Deadline)
+	d, _ := ctx.Value(DeadlineKey{}).(*Deadline)
 	return d
 }
 

@@ -102,10 +102,23 @@ type Budget struct {
 
 type key struct{}
 
+// carrier is context.WithValue with room for the value.
+type carrier struct {
+	context.Context
+	budget Budget
+}
+
+func (c *carrier) Value(k any) any {
+	if k == (key{}) {
+		return &c.budget
+	}
+	return c.Context.Value(k)
+}
+
 // Start gives a request its budget, in place of any that ctx has. The caller must End it.
 func Start(ctx context.Context, req Request) (context.Context, *Budget) {
-	b := &Budget{Request: req}
-	ctx = context.WithValue(ctx, key{}, b)
+	in := &carrier{ctx, Budget{Request: req}}
+	ctx, b := in, &in.budget
 	if req.isUrgent || req.canWait {
 		b.sliceEnd.Store(math.MaxInt64)
 		return ctx, b
