@@ -67,7 +67,10 @@ func sortRows(rows [][]byte, cores int) {
 
 // rowAt returns the row at an offset of a page, and the offset of the next.
 func rowAt(page []byte, at int) (row []byte, next int) {
-	length, n := binary.Uvarint(page[at:])
+	length, n := uint64(page[at]), 1
+	if length >= 0x80 {
+		length, n = binary.Uvarint(page[at:])
+	}
 	next = at + n + int(length)
 	return page[at+n : next], next
 }
@@ -90,7 +93,8 @@ func (s *Set) seek(row []byte) (p place, found bool) {
 	p.shelf = s.shelves.find(row)
 	shelf := &s.shelves.children[p.shelf]
 	p.page = shelf.find(row)
-	for page := shelf.children[p.page]; p.at < len(page); {
+	page := shelf.children[p.page]
+	for warm(page); p.at < len(page); {
 		other, next := rowAt(page, p.at)
 		if order := bytes.Compare(other, row); order >= 0 {
 			return p, order == 0
@@ -98,6 +102,16 @@ func (s *Set) seek(row []byte) (p place, found bool) {
 		p.at = next
 	}
 	return p, false
+}
+
+// warm reads a byte of each cache line. Those reads overlap, where those of a scan would each wait for the one before.
+//
+//go:noinline
+func warm(page []byte) (sum byte) {
+	for at := 0; at < len(page); at += 64 {
+		sum += page[at]
+	}
+	return sum
 }
 
 // Add puts a copy of a row in the set.
