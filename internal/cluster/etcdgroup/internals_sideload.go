@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -31,7 +32,8 @@ func (e *engine) interceptLog(node raft.Node, store Sideloads, held *holds, gaps
 		interrupt(why)
 	}}
 	*raftNodeOf(e.EtcdServer) = namingNode{node}
-	*storageOf(e.EtcdServer) = &keptLog{Storage: *storageOf(e.EtcdServer), keeper: e.keeper, applied: e.AppliedIndex}
+	log := storageOf(e.EtcdServer)
+	*log = &keptLog{Storage: *log, keeper: e.keeper, applied: e.AppliedIndex, ahead: zeroer{log: *hiddenField[*wal.WAL](*log, "w")}}
 }
 
 type keptLog struct {
@@ -40,6 +42,7 @@ type keptLog struct {
 	applied func() uint64
 	// commit is the last commit index that was written. etcd syncs that only with entries.
 	commit uint64
+	ahead  zeroer
 }
 
 // Save implements storage.Storage.
@@ -48,6 +51,7 @@ func (l *keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
 	l.commit = max(l.commit, state.GetCommit())
 	if synced := err == nil && len(entries) > 0; synced && !l.keeper.failed.Load() {
 		l.keeper.holds.release(min(l.commit, l.applied())) // A member that is leaving is told of no more than is applied.
+		l.ahead.saved(entries)
 	}
 	if err != nil && !errors.Is(err, syscall.EIO) { // etcd would end the process, perhaps for a disk that was full long ago.
 		l.keeper.silence(fmt.Errorf("it cannot write its log: %w", err))

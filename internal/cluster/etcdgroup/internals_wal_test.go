@@ -1,0 +1,61 @@
+package etcdgroup
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+)
+
+func TestZerosAreWrittenAheadOfTheLogAndNeverOverIt(t *testing.T) {
+	t.Parallel()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir := filepath.Join(t.TempDir(), "wal")
+	log, err := wal.Create(zap.NewNop(), dir, nil)
+	must(err)
+	log.SetUnsafeNoFsync()
+	first, err := os.OpenFile(filepath.Join(dir, filepath.Base((*walFilesOf(log))[0].Name())), os.O_RDWR, 0)
+	must(err)
+	defer first.Close()
+	mark := []byte{1}
+	_, err = first.WriteAt(mark, 2*stretchBytes-1)
+	must(err)
+
+	z, random := zeroer{log: log}, rand.New(rand.NewPCG(1, 2))
+	var saved []*raftpb.Entry
+	for total := 0; total < walSegmentBytes+4*stretchBytes; {
+		size := 1 + random.IntN(8<<10)
+		if total > 2*stretchBytes && random.IntN(50) == 0 {
+			size = random.IntN(3 * stretchBytes)
+		}
+		entries := []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(len(saved) + 1)), Data: bytes.Repeat([]byte{'x'}, size)}}
+		must(log.Save(new(raftpb.HardState), entries))
+		z.saved(entries)
+		if total < stretchBytes && total+size >= stretchBytes {
+			if _, err := first.ReadAt(mark, 2*stretchBytes-1); err != nil || mark[0] != 0 {
+				t.Errorf("the second stretch has not been written: %v", err)
+			}
+		}
+		saved, total = append(saved, entries...), total+size
+	}
+	must(log.Close())
+
+	log, err = wal.OpenForRead(zap.NewNop(), dir, new(walpb.Snapshot))
+	must(err)
+	defer log.Close()
+	_, _, read, err := log.ReadAll()
+	if err != nil || !slices.EqualFunc(read, saved, func(a, b *raftpb.Entry) bool { return bytes.Equal(a.Data, b.Data) }) {
+		t.Errorf("%d entries of %d are read: %v", len(read), len(saved), err)
+	}
+}
