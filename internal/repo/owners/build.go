@@ -88,7 +88,7 @@ func (b Builder) build(ctx context.Context, state *cluster.State, in func(cluste
 		}
 		p := newPass(b.DB)
 		for owner := range all {
-			for _, home := range placesOf(&layout, owner.repo, owner.name).homes {
+			for _, home := range homesIn(&layout, owner.repo, owner.name) {
 				p.do(func() error { return p.rebuild(ctx, holding{home, owner.group}) })
 			}
 			if p.hasFailed.Load() {

@@ -75,15 +75,26 @@ func parseNamesKey(key refstore.Key) (who Namer, at place, err error) {
 	return who, at, err
 }
 
-// homesOf returns those of every layout, each once.
-func (who Namer) homesOf(rows *cluster.Rows) []refstore.Set {
-	sets := []refstore.Set{who.setAt(refstore.KindNames, who.firstHome())}
+// appendHomes appends those of every layout, each once.
+func (who Namer) appendHomes(homes []place, rows *cluster.Rows) []place {
+	first := who.firstHome()
+	homes = append(homes, first)
 	for i := range rows.Layouts {
 		if layout := &rows.Layouts[i]; layout.Count > 0 {
-			if second := who.setAt(refstore.KindNames, who.placesIn(layout).homes[1]); !slices.Contains(sets, second) {
-				sets = append(sets, second)
+			second := first
+			if second.salt = homesIn(layout, first.repo, first.name)[1].salt; !slices.Contains(homes, second) {
+				homes = append(homes, second)
 			}
 		}
+	}
+	return homes
+}
+
+func (who Namer) homesOf(rows *cluster.Rows) []refstore.Set {
+	homes := who.appendHomes(make([]place, 0, 2), rows)
+	sets := make([]refstore.Set, len(homes))
+	for i, home := range homes {
+		sets[i] = who.setAt(refstore.KindNames, home)
 	}
 	return sets
 }
@@ -152,7 +163,11 @@ func (n Names) writeUnder(ctx context.Context, state *cluster.State, who Namer, 
 			merges[i].Set = sets[i]
 		}
 		for i, result := range n.DB.Store().Merge(ctx, merges...) {
-			held, failures[sets[i]] = max(held, result.Held), result.Err
+			if held = max(held, result.Held); result.Err == nil {
+				delete(failures, sets[i])
+				continue
+			}
+			failures[sets[i]] = result.Err
 			if isOvertaken(result.Err) || errors.Is(result.Err, refstore.ErrSetFull) {
 				refusal = result.Err
 			}
@@ -160,14 +175,14 @@ func (n Names) writeUnder(ctx context.Context, state *cluster.State, who Namer, 
 		return refusal
 	}
 	homes := who.homesOf(rows)
-	if refusal := give(homes...); refusal != nil {
+	if refusal := give(homes...); refusal != nil || len(failures) == 0 {
 		return held, refusal
 	}
 	if err := failures[homes[0]]; err != nil && !m.Partial {
 		return held, err
 	}
 	for i := range rows.Layouts {
-		if rows.Layouts[i].Count == 0 || !slices.ContainsFunc(homes, func(home refstore.Set) bool { return failures[home] != nil }) {
+		if rows.Layouts[i].Count == 0 {
 			continue
 		}
 		at := who.placesIn(&rows.Layouts[i])

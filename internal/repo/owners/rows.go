@@ -59,26 +59,31 @@ type places struct {
 }
 
 func placesOf(layout *cluster.RowLayout, repo cluster.RepoID, name uint64) (p places) {
-	at := place{repo: repo, layout: layout.ID, name: name, salt: -1}
-	domain := func(at place) uint16 { return layout.Domains[refstore.Key{Repo: repo, Name: at.head()}.Slot()] }
-	outside := func(taken ...uint16) place {
-		for at.salt++; at.salt < maxSalts && slices.Contains(taken, domain(at)); {
-			at.salt++
-		}
-		return at
-	}
-	p.homes[0] = outside()
-	first := domain(p.homes[0])
-	p.homes[1] = outside(first)
-	second := domain(p.homes[1])
-	if layout.Count == 2 {
-		outside(first) // Release 0.5 has a second spare here, and its salt fixes this one's.
-		p.spare = outside(second)
+	p.homes = homesIn(layout, repo, name)
+	first, second := layout.Domains[p.homes[0].slot()], layout.Domains[p.homes[1].slot()]
+	if layout.Count == 2 { // Release 0.5 has a second spare before it, whose salt fixes this one's.
+		p.spare = p.homes[1].nextOutside(layout, first).nextOutside(layout, second)
 	} else {
-		p.spare = outside(first, second)
+		p.spare = p.homes[1].nextOutside(layout, first, second)
 	}
 	return p
 }
+
+// homesIn is placesOf without the spare, which most requests do not need.
+func homesIn(layout *cluster.RowLayout, repo cluster.RepoID, name uint64) [2]place {
+	first := place{repo: repo, layout: layout.ID, name: name}
+	return [2]place{first, first.nextOutside(layout, layout.Domains[first.slot()])}
+}
+
+// nextOutside returns the place of the next salt that is in none of some domains.
+func (p place) nextOutside(layout *cluster.RowLayout, domains ...uint16) place {
+	for p.salt++; p.salt < maxSalts && slices.Contains(domains, layout.Domains[p.slot()]); {
+		p.salt++
+	}
+	return p
+}
+
+func (p place) slot() cluster.Slot { return refstore.Key{Repo: p.repo, Name: p.head()}.Slot() }
 
 func (p place) head() string {
 	name := strconv.AppendUint(make([]byte, 0, 32), p.name, 36)

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -21,6 +23,12 @@ const (
 	maxPassNotices, noticesPerRead = 200_000, 512
 	// noticesPerTxn leaves room for the rows, and for the wide notice.
 	noticesPerTxn = refstore.MaxSteps - 2
+
+	// A watermark passes many notices at once, on every shard. To settle them at full speed would take a core of each machine.
+	// So a pass does workPerSecond, of which a notice is one and an owner workPerOwner. That is about a seventh of a core.
+	workPerSecond, workPerOwner = 2000, 4
+	// It goes faster if its shard's notices would take longer than settleWithin, so they never pile up, at any rate of pushes.
+	settleWithin = 2 * time.Minute
 )
 
 // inbox is one owner's notices at a place.
@@ -39,17 +47,17 @@ func Settle(ctx context.Context, db *refdb.DB, shard cluster.ShardID) (more bool
 	if !slices.ContainsFunc(rows.Layouts, func(l cluster.RowLayout) bool { return l.Count > 0 }) {
 		return false, nil
 	}
-	inboxes, more, err := scanNotices(ctx, db, shard)
+	inboxes, count, err := scanNotices(ctx, db, shard)
 	if err != nil {
 		return false, err
 	}
-	p, narrow := newPass(db), map[cluster.RepoID][]inbox{}
+	p, narrow, pace := newPass(db), map[cluster.RepoID][]inbox{}, paceFor(count, len(inboxes))
 	for _, in := range inboxes {
 		layout := rows.Layout(in.layout)
 		if layout == nil || in.layout > rows.Read { // It is for Sweep, or for Build.
 			continue
 		}
-		switch homes := placesOf(layout, in.repo, in.name).homes; {
+		switch homes := homesIn(layout, in.repo, in.name); {
 		case !slices.Contains(homes[:], in.place):
 			p.do(func() error { return p.handOff(ctx, in, homes) })
 		case in.wide.exists():
@@ -61,17 +69,25 @@ func Settle(ctx context.Context, db *refdb.DB, shard cluster.ShardID) (more bool
 	}
 	p.do(func() error { return sendNamesHome(ctx, db, shard, refstore.KindSpareNames) })
 	for repo, inboxes := range narrow {
-		p.settleNarrow(ctx, repo, inboxes)
+		p.settleNarrow(ctx, repo, inboxes, pace)
 	}
 	err = p.wait()
-	return more && err == nil, err
+	return count > maxPassNotices && err == nil, err
 }
 
-func scanNotices(ctx context.Context, db *refdb.DB, shard cluster.ShardID) (inboxes []inbox, more bool, _ error) {
-	count := 0
+// paceFor returns the time for each unit of work in a pass over so many notices and owners.
+func paceFor(notices, owners int) time.Duration {
+	return min(time.Second/workPerSecond, settleWithin/time.Duration(1+notices+workPerOwner*owners))
+}
+
+// scanNotices returns the first maxPassNotices, and counts them all.
+func scanNotices(ctx context.Context, db *refdb.DB, shard cluster.ShardID) (inboxes []inbox, count int, _ error) {
 	watermarks, err := db.Store().ScanShard(ctx, shard, refstore.KindNotice, func(e refstore.Entry) error {
+		if count++; count > maxPassNotices {
+			return nil
+		}
 		n, err := decodeNotice(e)
-		if count++; err != nil || count > maxPassNotices {
+		if err != nil {
 			return nil //nolint:nilerr // Whoever reads the owner's rows is told, and asks the tables.
 		}
 		if len(inboxes) == 0 || inboxes[len(inboxes)-1].holding != n.holding {
@@ -87,7 +103,7 @@ func scanNotices(ctx context.Context, db *refdb.DB, shard cluster.ShardID) (inbo
 	for i, in := range inboxes {
 		inboxes[i].watermark = watermarks[in.rowsKey().Slot()].Rows
 	}
-	return inboxes, count > maxPassNotices, err
+	return inboxes, count, err
 }
 
 // pass is some work on many owners. One that fails holds up no other.
@@ -157,9 +173,9 @@ func (p *pass) handOff(ctx context.Context, in inbox, homes [2]place) error {
 }
 
 // settleNarrow reads the records and the rows of many owners together.
-func (p *pass) settleNarrow(ctx context.Context, repo cluster.RepoID, inboxes []inbox) {
+func (p *pass) settleNarrow(ctx context.Context, repo cluster.RepoID, inboxes []inbox, pace time.Duration) {
 	inboxes = slices.DeleteFunc(inboxes, func(in inbox) bool { return len(in.notices) == 0 })
-	for len(inboxes) > 0 && ctx.Err() == nil {
+	for next := time.Now(); len(inboxes) > 0 && wait.Until(ctx, next); {
 		var refs []string
 		var queries []refstore.Query
 		for _, in := range inboxes[:min(len(inboxes), sideBySide)] {
@@ -170,6 +186,7 @@ func (p *pass) settleNarrow(ctx context.Context, repo cluster.RepoID, inboxes []
 				break
 			}
 		}
+		next = time.Now().Add(pace * time.Duration(len(refs)+workPerOwner*len(queries)))
 		records := readRefs(ctx, p.db, repo, refs, refstore.Query{Partial: true, WithWatermark: true})
 		for _, stored := range p.db.Store().Read(ctx, queries...) {
 			in, own := inboxes[0], records[:len(inboxes[0].notices)]
