@@ -63,7 +63,9 @@ type Change struct {
 	// Name is what its pusher gave as -o change, if anything. Versions has that and the names of the Commits, until it is saved as ended.
 	Name     string   `json:"name,omitempty"`
 	Versions Versions `json:"versions,omitempty"`
-	// Named says that its commits have been read for their names. An earlier release drops that and Pushers when it saves a change.
+	// Parts has, by NameKey, those of the Commits that first came beneath the tip of a change of another name, the latest first.
+	Parts map[string][]object.ID `json:"parts,omitempty"`
+	// Named says that its commits have been read for their names. An earlier release drops that, Parts and Pushers when it saves a change.
 	Named   bool    `json:"named,omitempty"`
 	Pushers Pushers `json:"pushers,omitempty"`
 	// After is the line of the last Discard that the head had when the change came.
@@ -177,7 +179,7 @@ func (c *Change) Drop(reason Reason, format string, args ...any) {
 func (c *Change) end(stage Stage, became object.ID) {
 	c.Stage, c.Became, c.Ended = stage, became, clock.Now().UTC()
 	c.Pushers = Pushers{c.Commit: union(c.tipPushers())}
-	c.Commits, c.Undone, c.Seconders = nil, nil, nil
+	c.Commits, c.Undone, c.Seconders, c.Parts = nil, nil, nil, nil
 }
 
 func decodeChange(r *refdb.Record) (*Change, error) {
@@ -214,7 +216,7 @@ func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Chang
 	for i, c := range changes {
 		reports[i] = Reports{answers[2*i], answers[2*i+1]}
 		if len(c.Commits) > 1 && reports[i].Approvals.Verdict().State == Success {
-			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals, c.PushersOf()}
+			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals, c.pushersOf()}
 		}
 	}
 	for i, more := range Ask(ctx, q.DB, q.Repo, questions...) {

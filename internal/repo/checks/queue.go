@@ -24,8 +24,10 @@ import (
 //	KindOutcome  c COMMIT            the same, to be found by its commit
 //	KindOutcome  d HASH              the date of a commit that was asked for through the API
 //	KindOutcome  n NAME              the commit that last landed under a name
-//	KindOutcome  p COMMIT            who first brought a commit beneath a tip
-const byCommit, byAge, byRequest, byName, byPushers = "c", "@", "d", "n", "p"
+//	KindOutcome  a COMMIT            how a commit first came beneath a tip
+//
+// One more KindOutcome is named by a commit in place of a branch, and then q. It has that commit's queuers.
+const byCommit, byAge, byRequest, byName, byArrival, byQueuers = "c", "@", "d", "n", "a", "q"
 
 // maxOutcomes bounds those that are kept for one branch (I7).
 const maxOutcomes = 50_000
@@ -196,7 +198,7 @@ func Branches(ctx context.Context, db *refdb.DB, repo cluster.RepoID) (all []str
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, branches...)
+		all = append(all, slices.DeleteFunc(branches, func(name string) bool { return !strings.HasPrefix(name, "refs/") })...)
 	}
 	slices.Sort(all)
 	return slices.Compact(all), nil

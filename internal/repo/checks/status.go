@@ -263,6 +263,12 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 			}
 		}
 	}
+	queuersAt := map[object.ID]int{}
+	for _, a := range all {
+		if _, isAsked := queuersAt[a.commit]; a.check.ExcludesPusher() && !isAsked {
+			queuersAt[a.commit], keys = len(keys), append(keys, queuersKey(repo, a.commit))
+		}
+	}
 	records, errs := db.ReadEachNote(ctx, keys...)
 	answers := make([]Answer, len(questions))
 	for i, a := range all {
@@ -272,8 +278,14 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 			statuses, counts.unread = decodeStatuses(records[i])
 		}
 		statuses = slices.DeleteFunc(statuses, func(s Status) bool { return !s.CountsFor(a.check) })
+		var queuers []Pusher
+		if at := queuersAt[a.commit]; a.check.ExcludesPusher() && counts.unread == nil {
+			if counts.unread = errs[at]; counts.unread == nil {
+				counts.unread = decode(records[at], &queuers)
+			}
+		}
 		if a.check.Approval {
-			statuses = weigh(a.check, questions[a.question].Pushers[a.commit], statuses)
+			statuses = weigh(a.check, slices.Concat(questions[a.question].Pushers[a.commit], queuers), statuses)
 		}
 		if len(statuses) > 0 && counts.unread == nil {
 			counts = statuses[0]

@@ -46,7 +46,11 @@ func (s *server) approveChange(ctx context.Context, r request) (Change, error) {
 	if asked.Commits != nil && unseen >= 0 {
 		return Change{}, conflict("nothing was approved, since the change also brings %s; look at it again", c.Commits[unseen])
 	}
-	statuses, err := asked.passes(r, c)
+	pushers, err := q.PushersOf(ctx, r.Repo, c)
+	if err != nil {
+		return Change{}, err
+	}
+	statuses, err := asked.passes(r, c, pushers)
 	if err != nil {
 		return Change{}, err
 	}
@@ -92,8 +96,7 @@ func (s *server) reportAll(ctx context.Context, r request, statuses []checks.Sta
 }
 
 // passes returns what to report. That leaves out any commit beneath the tip which the caller has pushed.
-func (a NewApproval) passes(r request, c *checks.Change) (passes []checks.Status, refusal error) {
-	pushers := c.PushersOf()
+func (a NewApproval) passes(r request, c *checks.Change, pushers map[object.ID][]checks.Pusher) (passes []checks.Status, refusal error) {
 	approvals := slices.DeleteFunc(r.Repo.RuleFor(c.Branch).Approvals(), func(c cluster.Check) bool { return a.Name != "" && !c.Is(a.Name) })
 	refusal = unprocessable("%s requires no such approval; `coppice policy show %s` lists them", c.Branch, r.Repo.Name)
 	for _, approval := range approvals {

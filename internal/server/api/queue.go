@@ -218,8 +218,9 @@ func (s *server) readChange(ctx context.Context, r request) (Change, error) {
 	}
 	described, err := describeChanges(ctx, r, q, c)
 	if c.Stage == checks.Waiting {
-		_, refusal := NewApproval{}.passes(r, c)
-		described[0].MayApprove = refusal == nil
+		pushers, unread := q.PushersOf(ctx, r.Repo, c)
+		_, refusal := NewApproval{}.passes(r, c, pushers)
+		described[0].MayApprove = unread == nil && refusal == nil
 	}
 	return described[0], err
 }

@@ -74,6 +74,9 @@ func (a *admission) second(ctx context.Context, c *change, waiting *checks.Chang
 	} else if err != nil {
 		return err
 	}
+	if err := a.queue.RememberQueuer(ctx, c.repo, waiting, checks.PusherOf(c.pusher, c.user)); err != nil {
+		return err
+	}
 	if waiting.Second(by) || len(r.outdated) > 0 {
 		return r.save(ctx, waiting)
 	}

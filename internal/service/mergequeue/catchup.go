@@ -22,11 +22,9 @@ func (t *tending) catchUp(ctx context.Context, changes []*checks.Change) error {
 	untraced := only(waiting, func(c *checks.Change) bool { return !c.IsTraced() })
 	untraced = untraced[:min(len(untraced), caughtUpPerRound)]
 	if len(untraced) > 0 {
-		traced, err := t.queue.Trace(ctx, untraced...)
-		if err == nil {
-			err = t.queue.Remember(ctx, traced)
-		}
-		if err != nil {
+		if traced, err := t.queue.Trace(ctx, t.repo, untraced...); err != nil {
+			t.putOff, untraced = errors.Join(t.putOff, err), nil
+		} else if err := t.queue.Remember(ctx, traced); err != nil {
 			return err
 		}
 	}

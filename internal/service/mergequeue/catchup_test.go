@@ -15,7 +15,7 @@ import (
 // saveAsRelease5 drops what that release does not know of a change. If it is unnamed, release 0.4 queued it.
 func (s *checkedSite) saveAsRelease5(tip object.ID, unnamed bool) {
 	c := s.change(tip)
-	c.Named, c.Pushers = false, nil
+	c.Named, c.Pushers, c.Parts = false, nil, nil
 	if unnamed {
 		c.Versions = nil
 	}

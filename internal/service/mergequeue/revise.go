@@ -23,6 +23,8 @@ import (
 //	waiting   A    A─B    A─B─C
 //	pushed         A─B'             replaces the last two. A waits on.
 //
+// A name that is given by the option covers all the commits which that push was the first to bring: see parts.go.
+//
 // The push first stores its record as Arriving, and then reads the queue. So of two versions that race, at least one sees the other.
 // It then drops the old ones, as a withdrawal would, in the transaction that makes it Waiting.
 
@@ -51,7 +53,8 @@ func (a *admission) newRevision(ctx context.Context, c *change, merged *landing)
 	if len(merged.todo) > maxCheckedCommits {
 		return r, nil // It is about to be refused.
 	}
-	if r.traced, err = a.queue.Trace(ctx, r.record); err != nil {
+	r.record.Name = a.terms.Name
+	if r.traced, err = a.queue.Trace(ctx, c.repo, r.record); err != nil {
 		return nil, err
 	}
 	r.record.Name = cmp.Or(a.terms.Name, r.traced.Names[c.tip])
@@ -135,7 +138,7 @@ func dropReplaced(c *checks.Change, pusher string, by object.ID) {
 func (r *revision) survey(ctx context.Context) error {
 	r.outdated, r.others = nil, nil
 	pushed := r.record.Versions
-	if len(pushed) == 0 {
+	if len(pushed)+len(r.record.Parts) == 0 {
 		return nil
 	}
 	sharing, err := r.readSharing(ctx)
@@ -174,7 +177,8 @@ func (r *revision) readSharing(ctx context.Context) ([]*checks.Change, error) {
 	isUnnamed := func(c *checks.Change) bool {
 		return c.Stage == checks.Waiting && !c.Named && len(c.Versions) == 0 && c.MayWithdraw(r.terms.Who)
 	}
-	sharing, err := r.queue.Sharing(ctx, r.record.Versions, isUnnamed)
+	isWanted := func(c *checks.Change) bool { return isUnnamed(c) || c.Commit == r.record.Commit || r.disputesPart(c) }
+	sharing, err := r.queue.Sharing(ctx, r.record.Versions, isWanted)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +193,7 @@ func (r *revision) readSharing(ctx context.Context) ([]*checks.Change, error) {
 		return slices.IndexFunc(c.Commits, func(id object.ID) bool { return old[id] })
 	}
 	if len(old) > 0 {
-		sharing, err = r.queue.Sharing(ctx, r.record.Versions, func(c *checks.Change) bool { return isUnnamed(c) || placeOfOld(c) >= 0 })
+		sharing, err = r.queue.Sharing(ctx, r.record.Versions, func(c *checks.Change) bool { return isWanted(c) || placeOfOld(c) >= 0 })
 		if err != nil {
 			return nil, err
 		}
@@ -223,9 +227,13 @@ func (s *versionSurvey) sort(ctx context.Context, sharing []*checks.Change) erro
 		if err != nil {
 			return err
 		}
+		leftOut, err := s.stillToLand(ctx, c.PartsLeftOutBy(s.record))
+		if err != nil {
+			return err
+		}
 		mayReplace := c.MayWithdraw(s.terms.Who)
 		switch {
-		case len(names) == 0 || c.Stage == checks.Landed:
+		case len(names)+len(leftOut) == 0 || c.Stage == checks.Landed:
 			continue
 		case mayReplace:
 			s.outdated = append(s.outdated, c)
@@ -245,7 +253,10 @@ func (s *versionSurvey) sort(ctx context.Context, sharing []*checks.Change) erro
 			return s.refuseClaimed(s.record.Versions[name], c)
 		}
 	}
-	return s.refuseStaleBase(ctx, own)
+	if err := s.refuseStaleBase(ctx, own); err != nil {
+		return err
+	}
+	return s.refuseStalePart(ctx, sharing)
 }
 
 // refuseClaimed does not advise a new name to a pusher who may well be revising their own work, under a token that has been renewed.

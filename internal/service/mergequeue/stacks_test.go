@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,9 +25,24 @@ func newStrictSite(t *testing.T) *checkedSite {
 
 // queueAs pushes a change with a credential that is no administrator's.
 func (s *checkedSite) queueAs(who auth.Identity, tip object.ID, name string) push.Result {
+	return s.queueFor("main", who, tip, name)
+}
+
+// queueElsewhere pushes to the queue of a branch that has a test, and needs no approval.
+func (s *checkedSite) queueElsewhere(who auth.Identity, tip object.ID) push.Result {
+	const release = "refs/heads/release"
+	if !s.Record(release).Exists() {
+		s.Push(release, s.first, nil)
+		s.Repo.Rules = append(s.Repo.Rules, cluster.Rule{Refs: release, Checks: []cluster.Check{{Name: "ci"}}})
+	}
+	return s.queueFor("release", who, tip, "")
+}
+
+func (s *checkedSite) queueFor(branch string, who auth.Identity, tip object.ID, name string) push.Result {
 	ctx, spent := budget.Start(s.t.Context(), budget.Request{Caller: admit.Caller{Credential: who.ID}, Limits: budget.Push})
 	defer spent.End()
 	req := s.request(tip)
+	req.Commands[0].Ref = "refs/for/" + branch
 	req.Recheck, req.Pusher, req.Credential = s.Reach, who.Name, who.Issue()
 	return s.lander.Land(ctx, req, Terms{Name: name, Who: who}, func() {})
 }
@@ -79,6 +95,25 @@ func TestNoOneApprovesTheirOwnCommitBeneathAnothersChange(t *testing.T) {
 			s.must(s.queueAs(bob, upper, "").Err)
 			s.must(s.queueAs(ann, lower, "").Err)
 		},
+		"she queued it later, and withdrew it at once": func(s *checkedSite, lower, upper object.ID) {
+			s.must(s.queueAs(bob, upper, "").Err)
+			s.must(s.queueAs(ann, lower, "").Err)
+			s.withdraw(lower)
+		},
+		"she queued it for another branch": func(s *checkedSite, lower, _ object.ID) { s.must(s.queueElsewhere(ann, lower).Err) },
+		"she queued it there beneath a tip": func(s *checkedSite, lower, _ object.ID) {
+			s.must(s.queueElsewhere(ann, s.git.Commit(files{"d": "d"}, lower)).Err)
+		},
+		"she seconded it there later": func(s *checkedSite, lower, upper object.ID) {
+			s.must(s.queueAs(bob, upper, "").Err)
+			s.must(s.queueElsewhere(writer("cat"), lower).Err)
+			s.must(s.queueElsewhere(ann, lower).Err)
+		},
+		"she queued it there, and that is forgotten while his waits": func(s *checkedSite, lower, upper object.ID) {
+			s.must(s.queueElsewhere(ann, lower).Err)
+			s.must(s.queueAs(bob, upper, "").Err)
+			s.expireOutcomes()
+		},
 		"release 0.5 saved both": func(s *checkedSite, lower, upper object.ID) {
 			s.must(s.queueAs(ann, lower, "").Err)
 			s.must(s.queueAs(bob, upper, "").Err)
@@ -95,7 +130,7 @@ func TestNoOneApprovesTheirOwnCommitBeneathAnothersChange(t *testing.T) {
 			s.approveAs("ann", lower, upper)
 			s.landAllItCan()
 			s.wantEnd(upper, checks.Waiting, "")
-			s.approveAs(map[bool]string{false: "bob", true: "dev"}[name == "she queued it later"], lower)
+			s.approveAs(map[bool]string{false: "bob", true: "dev"}[strings.Contains(name, "later")], lower)
 			s.landAllItCan()
 			s.wantEnd(upper, checks.Landed, "")
 		})
@@ -130,6 +165,45 @@ func TestAVersionThatWasNamedByAnOptionDoesNotLandBeneathItsStack(t *testing.T) 
 		s.must(s.queueAs(ann, buggy, "").Err) // So the refusal advises, to go back.
 		s.wantWaiting(buggy)
 	}
+}
+
+func TestAVersionReplacesTheStacksOnWhatItLeavesOut(t *testing.T) {
+	for _, before := range []string{"waits", "was withdrawn", "was saved by release 0.5"} {
+		s, ann := newCheckedSite(t), writer("ann")
+		base := s.git.Commit(files{"base": "x"}, s.first)
+		buggy := s.git.Commit(files{"low": "buggy"}, base)
+		old, stacked := s.git.Commit(files{"test": "x"}, buggy), s.git.Commit(files{"next": "x"}, buggy)
+		beside, fixed := s.git.Commit(files{"beside": "x"}, base), s.git.Commit(files{"test": "x"}, s.git.Commit(files{"low": "fixed"}, base))
+		for i, tip := range []object.ID{old, stacked, beside} {
+			s.must(s.queueAs(ann, tip, fmt.Sprint("name", i)).Err)
+		}
+		switch before {
+		case "was withdrawn":
+			s.withdraw(old)
+		case "was saved by release 0.5":
+			s.saveAsRelease5(stacked, false)
+			s.settle()
+		}
+		if got := s.queueAs(ann, fixed, "name0"); got.Err != nil || !strings.Contains(got.Note, "Replaced "+stacked.String()) {
+			t.Errorf("the old version %s, and the new one ends in %+v", before, got)
+		}
+		wantRefusal(t, s.queueAs(ann, stacked, ""), "has replaced or left out")
+		s.wantWaiting(beside, fixed)
+		s.must(s.queueAs(ann, buggy, "").Err) // So the refusal advises, to keep it.
+		s.must(s.queueAs(ann, stacked, "").Err)
+		s.wantWaiting(beside, fixed, buggy, stacked)
+	}
+}
+
+func TestAPartThatHasBecomeAChangeOutlastsItsFirstOne(t *testing.T) {
+	s, ann := newCheckedSite(t), writer("ann")
+	low := s.git.Commit(files{"c": "c"}, s.git.Commit(files{"b": "b"}, s.first))
+	beside, unstacked := s.git.Commit(files{"d": "d"}, low), s.git.Commit(files{"top": "x"}, s.first)
+	s.must(s.queueAs(ann, s.git.Commit(files{"top": "x"}, low), "top").Err)
+	s.must(s.queueAs(ann, beside, "beside").Err)
+	s.must(s.queueAs(ann, low, "low").Err)
+	s.must(s.queueAs(ann, unstacked, "top").Err)
+	s.wantWaiting(beside, low, unstacked)
 }
 
 func TestAChangeGrowsUnderItsNameBesideOthersOnItsFirstCommit(t *testing.T) {
@@ -174,6 +248,9 @@ type stacker struct {
 	// first is who first queued each commit, and approvers are all who have passed it.
 	first     map[object.ID]string
 	approvers map[object.ID][]string
+	// barred are all who queued a commit as a tip before it landed, for any branch. partOf is the name under which one first came to trunk's queue.
+	barred map[object.ID][]string
+	partOf map[object.ID]string
 }
 
 func (s *stacker) stackOf(tip object.ID) (stack []object.ID) {
@@ -191,7 +268,21 @@ func (s *stacker) commit(parent object.ID) object.ID {
 
 // push reports whether the change was queued.
 func (s *stacker) push(who string, tip object.ID, name string) bool {
-	result := s.queueAs(writer(who), tip, name)
+	if !s.note(who, tip, s.queueAs(writer(who), tip, name)) {
+		return false
+	}
+	for _, id := range s.stackOf(tip) {
+		if _, came := s.partOf[id]; !came {
+			s.partOf[id] = name
+		}
+	}
+	if name != "" {
+		s.name[tip] = name
+	}
+	return true
+}
+
+func (s *stacker) note(who string, tip object.ID, result push.Result) (isQueued bool) {
 	if result.Err != nil && push.ReasonOf(result.Err) == "" {
 		s.t.Fatal(result.Err)
 	}
@@ -203,8 +294,8 @@ func (s *stacker) push(who string, tip object.ID, name string) bool {
 			s.first[id] = who
 		}
 	}
-	if name != "" {
-		s.name[tip] = name
+	if !s.trunkHas(tip) {
+		s.barred[tip] = append(s.barred[tip], who)
 	}
 	return true
 }
@@ -215,22 +306,31 @@ func (s *stacker) waiting() []*checks.Change {
 	return only(changes, func(c *checks.Change) bool { return c.Stage == checks.Waiting })
 }
 
-// amend pushes a new version of a named commit. No change that its pusher then has waiting may bring the old one.
-func (s *stacker) amend(old object.ID) {
-	before := s.change(old)
-	if s.name[old] == "" || before == nil || before.Stage != checks.Waiting || !s.push(before.Pusher, s.commit(s.parent[old]), s.name[old]) {
+// amend pushes a new version of a named change, and perhaps of its first commit too. No change that its pusher then has waiting may
+// bring an old one, and no other may be replaced.
+func (s *stacker) amend(tip object.ID) {
+	before, waited := s.change(tip), s.waiting()
+	if s.name[tip] == "" || before == nil || before.Stage != checks.Waiting {
 		return
 	}
-	for _, c := range s.waiting() {
-		if c.Pusher == before.Pusher && slices.Contains(c.Commits, old) && !s.trunkHas(old) {
-			s.t.Errorf("%s still has %s waiting, in %s", c.Pusher, old, c.Commit)
+	old, base := []object.ID{tip}, s.parent[tip]
+	if s.partOf[base] == s.name[tip] && s.change(base) == nil && s.random.IntN(4) > 0 {
+		old, base = append(old, base), s.commit(s.parent[base])
+	}
+	if !s.push(before.Pusher, s.commit(base), s.name[tip]) {
+		return
+	}
+	for _, c := range waited {
+		bringsOld := slices.ContainsFunc(old, func(id object.ID) bool { return slices.Contains(c.Commits, id) && !s.trunkHas(id) })
+		if now := s.change(c.Commit); c.Pusher == before.Pusher && bringsOld != (now.Reason == checks.Replaced) {
+			s.t.Errorf("%s brings one of %v: %t, and is %s", c.Commit, old, bringsOld, now.Stage)
 		}
 	}
 }
 
 func (s *stacker) step() {
 	who, some := []string{"ann", "bob", "cat"}[s.random.IntN(3)], s.commits[s.random.IntN(len(s.commits))]
-	switch s.random.IntN(8) {
+	switch s.random.IntN(10) {
 	case 0, 1:
 		base := []object.ID{some, s.commit(some), s.checkedSite.first}[s.random.IntN(3)]
 		s.push(who, s.commit(base), fmt.Sprint("name", len(s.commits)))
@@ -245,6 +345,15 @@ func (s *stacker) step() {
 			s.approveAs(who, id)
 			s.approvers[id] = append(s.approvers[id], who)
 		}
+	case 7:
+		s.note(who, some, s.queueElsewhere(writer(who), some))
+	case 8:
+		base := s.commit(s.checkedSite.first)
+		tips := []object.ID{s.commit(base), s.commit(base)}
+		for _, tip := range tips {
+			s.push(who, tip, tip.String())
+		}
+		s.amend(tips[0])
 	default:
 		s.landAllItCan()
 	}
@@ -256,6 +365,7 @@ func TestInRandomStacksOnlyWhatAnotherApprovedLandsAndNoReplacedVersionWaits(t *
 		s := &stacker{
 			checkedSite: newStrictSite(t), random: rand.New(rand.NewPCG(seed, 0)), parent: map[object.ID]object.ID{},
 			name: map[object.ID]string{}, first: map[object.ID]string{}, approvers: map[object.ID][]string{},
+			barred: map[object.ID][]string{}, partOf: map[object.ID]string{},
 		}
 		s.push("ann", s.commit(s.checkedSite.first), "name")
 		for range 40 {
@@ -266,7 +376,7 @@ func TestInRandomStacksOnlyWhatAnotherApprovedLandsAndNoReplacedVersionWaits(t *
 			if !s.trunkHas(id) {
 				continue
 			}
-			if landed++; !slices.ContainsFunc(s.approvers[id], func(who string) bool { return who != s.first[id] }) {
+			if landed++; !slices.ContainsFunc(s.approvers[id], func(who string) bool { return who != s.first[id] && !slices.Contains(s.barred[id], who) }) {
 				t.Errorf("seed %d: %s queued %s, which has landed by the word of %v", seed, s.first[id], id, s.approvers[id])
 			}
 		}
