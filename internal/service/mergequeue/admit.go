@@ -137,6 +137,9 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 		return result, &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
 			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, todo)}
 	}
+	if _, err := warmUpAllowance.spend(ctx, c.caller, b.tried.refuseRelanding); err != nil {
+		return result, err
+	}
 	if noRoom != nil {
 		if err := r.insist(ctx, noRoom); err != nil {
 			return result, err

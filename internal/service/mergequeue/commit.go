@@ -22,6 +22,8 @@ type commit struct {
 	retired bool
 	// parts are those that its partsHeader lists, likewise.
 	parts []object.ID
+	// unproven are those of landed for which there is only the word of a retired key.
+	unproven []object.ID
 }
 
 func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
@@ -37,7 +39,10 @@ func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
 	c.Commit, err = object.ParseCommit(data)
 	c.headers, c.message, _ = strings.Cut(string(data), "\n\n")
 	if len(c.landed) > 0 {
-		c.parts = parseParts(c.headers)
+		c.parts, c.unproven = parseParts(c.headers), parseIDs(c.headers, unprovenHeader)
+	}
+	if c.retired {
+		c.unproven = c.landed
 	}
 	return c, err
 }
@@ -65,7 +70,7 @@ func (c commit) headersWith(tree object.ID, parents ...object.ID) []byte {
 			name, _, _ = strings.Cut(header, " ")
 		}
 		switch name {
-		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag", objectdb.LandedHeader, partsHeader:
+		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag", objectdb.LandedHeader, partsHeader, unprovenHeader:
 		case "committer":
 			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix())
 		default:

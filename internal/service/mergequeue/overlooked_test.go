@@ -9,7 +9,6 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 var keepsB = files{"a": "a", "b": "b", "c": "c"}
@@ -87,11 +86,12 @@ func TestAChangeThatCameAfterAnOldSquashIsNotSoughtInIt(t *testing.T) {
 	s := newCheckedSite(t)
 	lower := s.enqueue(s.saying("lower", files{"b": "b"}, s.first), Rebase)
 	squash := s.squashAsRelease3(keepsB, lower)
-	s.withdraw(lower)
 	made := s.log()[0]
 	s.git.Add(object.TypeCommit, []byte(made.headers+"\n\n"+made.message), s.git.Tree(keepsB), s.first)
 	s.pass(s.enqueue(s.git.CommitTree(s.git.Tree(files{"a": "a", "c": "c"}), squash), Rebase))
-	s.enqueue(lower, Rebase)
+	again := s.change(lower)
+	again.Queued = time.Now() // An earlier release took it again.
+	s.must(s.queue().Admit(t.Context(), again))
 	s.findOverlooked()
 	s.settle()
 	s.wantEnd(lower, checks.Waiting, "")
@@ -177,7 +177,6 @@ func TestAChangeThatLandedBeneathAnOldSquashDoesNotLandAgainAfterAWeek(t *testin
 }
 
 func TestAChangeBeneathAnOldSquashDoesNotLandAgainThoughItsOutcomeExpiredBeforeTheUpgrade(t *testing.T) {
-	knownbug.Expect(t, "part-of-an-old-squash-lands-again", "it is queued again")
 	s := newCheckedSite(t)
 	lower := s.enqueue(s.saying("lower", files{"a": "a", "b": "b"}, s.first), Rebase)
 	squash := s.squashAsRelease3(keepsB, lower)
@@ -187,7 +186,34 @@ func TestAChangeBeneathAnOldSquashDoesNotLandAgainThoughItsOutcomeExpiredBeforeT
 	s.pass(s.enqueue(s.git.CommitTree(s.git.Tree(files{"a": "a", "c": "c"}), squash), Rebase))
 	s.expireOutcomes()
 	s.findOverlooked()
-	if again := s.offer(s.lander, lower, Rebase); again.Queued != "" {
-		t.Error("it is queued again, after it was reverted")
+	for _, style := range []Style{Rebase, Merge, Squash} {
+		for _, tip := range []object.ID{lower, s.git.CommitTree(s.git.Tree(files{"a": "a", "b": "b", "d": "d"}), lower)} {
+			wantRefusal(t, s.offer(s.lander, tip, style), "as a part of the squash "+squash.String())
+		}
 	}
+}
+
+func TestWhatAnOldSquashUndidOrStillHasIsNoReasonToRefuse(t *testing.T) {
+	for _, all := range []files{keepsB, {"a": "a", "c": "c"}} {
+		s := newCheckedSite(t)
+		lower := s.enqueue(s.saying("lower", files{"a": "a", "b": "b"}, s.first), Rebase)
+		s.squashAsRelease3(all, lower)
+		s.withdraw(lower)
+		s.expireOutcomes()
+		s.pass(s.enqueue(s.git.CommitTree(s.git.Tree(files{"a": "a", "b": "b", "d": "d"}), lower), Rebase))
+		s.want(len(s.log()), files{"a": "a", "b": "b", "c": "c", "d": "d"})
+	}
+}
+
+func TestAChangeIsKnownByItsMessageInASquashThatListsNoParts(t *testing.T) {
+	s := newCheckedSite(t)
+	lower, upper := s.saying("lower\n\nIts body.", files{"a": "a", "b": "b"}, s.first), s.git.Commit(files{"c": "c"}, s.first)
+	tree := s.git.Tree(keepsB)
+	data, err := s.Store.NewReader(s.Repo).SignLanded(s.log()[0].headersWith(tree, s.first), "lower\n\nIts body.\n\nupper\n", []object.ID{upper})
+	s.must(err)
+	reverted := s.git.CommitTree(s.git.Tree(files{"a": "a", "c": "c"}), s.git.Add(object.TypeCommit, data, tree, s.first))
+	s.report(reverted, "ci", checks.Success)
+	s.Push(pushtest.Trunk, reverted, s.git.Pack(reverted, s.first))
+	wantRefusal(t, s.offer(s.lander, lower, Rebase), "as a part of the squash")
+	s.enqueue(s.saying("lower\n\nIts body.", files{"a": "a", "e": "e"}, s.first), Rebase) // It only has that message.
 }

@@ -171,7 +171,7 @@ func (l *landing) keep(commits ...commit) {
 
 // advance makes a commit, which some pushed commits become, and moves the tip to it.
 func (l *landing) advance(ctx context.Context, headers []byte, message string, pushed ...commit) error {
-	data, err := l.reader.SignLanded(l.appendParts(headers, pushed), message, l.standsFor(object.ID{}, pushed...))
+	data, err := l.reader.SignLanded(appendUnproven(l.appendParts(headers, pushed), pushed), message, l.standsFor(object.ID{}, pushed...))
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,7 @@ type pick struct {
 	tree object.ID
 	// pushed is the commit that it is made from, and then those after it that were left out.
 	pushed []commit
-	// standsIn says that those others bring an edit. Only a copy can say that it stands for them.
+	// standsIn says that those others bring an edit, or an unproven claim. Only a copy can say that it stands for them.
 	standsIn bool
 }
 
@@ -253,7 +253,7 @@ func (l *landing) pickAll(ctx context.Context, taken map[object.ID]bool) (picks 
 			picks = append(picks, pick{tree: tree, pushed: []commit{pushed}})
 			continue
 		}
-		leftOutEdit = leftOutEdit || !pushed.isMerge()
+		leftOutEdit = leftOutEdit || !pushed.isMerge() || len(pushed.unproven) > 0
 		if len(picks) > 0 {
 			last := &picks[len(picks)-1]
 			last.pushed, last.standsIn = append(last.pushed, pushed), leftOutEdit

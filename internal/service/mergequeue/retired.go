@@ -16,13 +16,30 @@ import (
 // Whoever has a backup of a repository from before format 4 can sign with its retired key, and so have a commit stand for another's
 // change. Such a landing counts only if it also has that change's edit.
 
+// unprovenHeader names the header in which the queue's copy of such a commit lists the claims that it merely repeats:
+//
+//	coppice-unproven ID...
+const unprovenHeader = "coppice-unproven"
+
+// appendUnproven adds to a new commit's headers the unproven claims of those that it is made from.
+func appendUnproven(headers []byte, from []commit) []byte {
+	var claims []object.ID
+	for _, c := range from {
+		claims = append(claims, c.unproven...)
+	}
+	if len(claims) == 0 {
+		return headers
+	}
+	return appendIDs(headers, unprovenHeader, claims)
+}
+
 // isUnproven reports whether only a retired signature says that a commit on the branch stands for a pushed one.
 func (b *batch) isUnproven(ctx context.Context, on *onBranch, pushed object.ID) (bool, error) {
 	if on == nil || on.root == nil || on.id == pushed || !b.reader.Repo.LandingKey.HasRetired {
 		return false, nil
 	}
 	copied, err := b.commit(ctx, on.id)
-	return copied.retired, err
+	return copied.retired || slices.Contains(copied.unproven, pushed), err
 }
 
 // checkProof refuses a change if one of its commits may only seem to have landed.

@@ -1,6 +1,8 @@
 package mergequeue
 
 import (
+	"cmp"
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -10,23 +12,22 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // signAsRelease3 returns a commit on the first that stands for a change, signed with nothing but what the catalog holds.
 func (s *site) signAsRelease3(change object.ID) object.ID {
 	log := s.log()
-	return s.signTreeAsRelease3(change, log[len(log)-1].Tree)
+	return s.signTreeAsRelease3(change, log[len(log)-1].Tree, s.first)
 }
 
-func (s *site) signTreeAsRelease3(change, tree object.ID) object.ID {
+func (s *site) signTreeAsRelease3(change, tree object.ID, parents ...object.ID) object.ID {
 	s.Repo.LandingKey.HasRetired = true
 	log := s.log()
 	first := log[len(log)-1]
-	before, after := string(first.headersWith(tree, s.first))+"coppice-landed ", fmt.Sprintf(" %s\n\nclaim\n", change)
+	before, after := string(first.headersWith(tree, parents...))+"coppice-landed ", fmt.Sprintf(" %s\n\nclaim\n", change)
 	mac := hmac.New(sha256.New, []byte(s.Repo.LandingKey.Salt))
 	mac.Write([]byte(before + after))
-	return s.git.Add(object.TypeCommit, fmt.Appendf(nil, "%s%x%s", before, mac.Sum(nil)[:16], after), tree, s.first)
+	return s.git.Add(object.TypeCommit, fmt.Appendf(nil, "%s%x%s", before, mac.Sum(nil)[:16], after), append([]object.ID{tree}, parents...)...)
 }
 
 // waysToTrunk are those by which a writer can bring a commit there.
@@ -74,7 +75,7 @@ func TestAStoredCommitWithARetiredSignatureKeepsItsChangeFromLandingTwice(t *tes
 		s := newSite(t, files{"a": "0"})
 		s.Repo.Rules = nil
 		change := s.git.Commit(files{"b": "1"}, s.first)
-		landed := s.signTreeAsRelease3(change, s.git.Tree(files{"a": "0", "b": "1"}))
+		landed := s.signTreeAsRelease3(change, s.git.Tree(files{"a": "0", "b": "1"}), s.first)
 		req := s.Request("refs/heads/elsewhere", object.ID{}, landed, s.git.Pack(landed, s.first))
 		req.Admin = true
 		if err := s.Pusher.Push(t.Context(), req)[0].Err; err != nil {
@@ -96,7 +97,7 @@ func TestAStoredForgeryDoesNotHaveAChangePassForLanded(t *testing.T) {
 		if isForged {
 			delete(tree, "b")
 		}
-		claim := s.signTreeAsRelease3(victim, s.git.Tree(tree))
+		claim := s.signTreeAsRelease3(victim, s.git.Tree(tree), s.first)
 		s.report(claim, "ci", checks.Success)
 		req := s.Request(pushtest.Trunk, s.first, claim, s.git.Pack(claim, s.first))
 		req.Admin = true
@@ -112,17 +113,38 @@ func TestAStoredForgeryDoesNotHaveAChangePassForLanded(t *testing.T) {
 }
 
 func TestTheQueuesCopyOfAStoredForgeryDoesNotHaveAChangePassForLanded(t *testing.T) {
-	knownbug.Expect(t, "queue-copies-a-forged-landing", "it passes for landed")
-	s := newSite(t, files{"a": "0"})
-	victim := s.git.Commit(files{"b": "1"}, s.first)
-	forged := s.signAsRelease3(victim)
-	req := s.Request("refs/heads/elsewhere", object.ID{}, forged, s.git.Pack(forged, s.first))
-	req.Admin = true
-	if err := s.Pusher.Push(t.Context(), req)[0].Err; err != nil {
-		t.Fatal(err)
-	}
-	_ = waysToTrunk["rebased"](s, forged) // To refuse it would do as well.
-	if got := s.try(victim, Rebase); got.Err == nil && got.Old == got.New {
-		t.Error("it passes for landed")
+	const other = "refs/heads/other"
+	for name, bring := range map[string]func(s *site, forged object.ID) error{
+		"rebased":  waysToTrunk["rebased"],
+		"squashed": waysToTrunk["squashed"],
+		"copied twice": func(s *site, forged object.ID) error {
+			ahead := s.git.Commit(files{"ahead": "1"}, s.first)
+			s.Push(other, ahead, s.git.Pack(ahead, s.first))
+			req := s.request(forged)
+			req.Commands[0].Ref = "refs/for/other"
+			copied := s.lander.Land(t.Context(), req, Terms{}, func() {})
+			req = s.Request("refs/for/main", object.ID{}, copied.New, nil)
+			req.Nearby = func(context.Context) []string { return []string{other} }
+			return cmp.Or(copied.Err, s.lander.Land(t.Context(), req, Terms{Style: Squash}, func() {}).Err)
+		},
+		"left out, as a merge": nil,
+	} {
+		s := newSite(t, files{"a": "0"})
+		s.Repo.Rules = nil
+		victim := s.git.Commit(files{"b": "1"}, s.first)
+		parents := []object.ID{s.first}
+		if bring == nil {
+			parents = append(parents, s.git.Commit(files{"a": "1"}, s.first))
+			bring = func(s *site, forged object.ID) error { return s.try(forged, Rebase).Err }
+		}
+		forged := s.signTreeAsRelease3(victim, s.git.Tree(files{"a": "1"}), parents...)
+		req := s.Request("refs/heads/elsewhere", object.ID{}, forged, s.git.Pack(forged, s.first))
+		req.Admin = true
+		if err := cmp.Or(s.Pusher.Push(t.Context(), req)[0].Err, bring(s, forged)); err != nil {
+			t.Fatal(name, err)
+		}
+		if got := s.try(victim, Rebase); push.ReasonOf(got.Err) != push.Conflict {
+			t.Errorf("after the forgery was %s, the change ended in %+v", name, got)
+		}
 	}
 }

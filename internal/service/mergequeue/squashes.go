@@ -48,24 +48,35 @@ func (l *landing) appendParts(headers []byte, from []commit) []byte {
 	if !namesAny || len(parts) > maxParts {
 		return headers
 	}
-	headers = append(headers, partsHeader...)
-	for _, id := range parts {
+	return appendIDs(headers, partsHeader, parts)
+}
+
+func appendIDs(headers []byte, name string, ids []object.ID) []byte {
+	headers = append(headers, name...)
+	for _, id := range ids {
 		headers = fmt.Appendf(headers, " %s", id)
 	}
 	return append(headers, '\n')
 }
 
-func parseParts(headers string) (parts []object.ID) {
-	_, rest, _ := strings.Cut(headers, "\n"+partsHeader+" ")
+func parseParts(headers string) []object.ID {
+	if parts := parseIDs(headers, partsHeader); len(parts) <= maxParts {
+		return parts
+	}
+	return nil
+}
+
+func parseIDs(headers, name string) (ids []object.ID) {
+	_, rest, _ := strings.Cut(headers, "\n"+name+" ")
 	list, _, _ := strings.Cut(rest, "\n")
 	for text := range strings.FieldsSeq(list) {
 		id, err := object.ParseID([]byte(text))
-		if err != nil || len(parts) == maxParts { // Release 0.3 signs whatever headers it is sent.
+		if err != nil { // Release 0.3 signs whatever headers it is sent.
 			return nil
 		}
-		parts = append(parts, id)
+		ids = append(ids, id)
 	}
-	return parts
+	return ids
 }
 
 // dropIfSquashedOff drops a change that has an edit which the branch had before and lacks now, where either of them has that
@@ -197,11 +208,14 @@ func (b *batch) overlap(ctx context.Context, one, other quotable, now *batch) (s
 	return "may share", nil
 }
 
+func (e quotable) mayBeUnlisted() bool {
+	return e.byQueue && (len(e.parts) == 0 || slices.Contains(e.parts, object.ID{}))
+}
+
 // mayHide is for a squash that does not list all its parts, as none of release 0.3 does. It reports whether its message has that
 // of another commit, or of the first commit in another squash.
 func (e quotable) mayHide(other quotable) bool {
-	mayBeUnlisted := e.byQueue && (len(e.parts) == 0 || slices.Contains(e.parts, object.ID{}))
-	if !mayBeUnlisted || e.message == other.message { // A whole copy is known by what it stands for.
+	if !e.mayBeUnlisted() || e.message == other.message { // A whole copy is known by what it stands for.
 		return false
 	}
 	first := other.message

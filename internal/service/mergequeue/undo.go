@@ -132,18 +132,23 @@ func (l *landing) eachCopySinceFork(ctx context.Context, visit func(quotable) er
 			return err
 		}
 	}
+	for _, span := range l.storedSinceFork() {
+		if err := l.eachStoredCopy(ctx, span, read); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storedSinceFork returns what the branch has stored, less the change's own ancestors.
+func (l *landing) storedSinceFork() objectdb.Scope {
 	var covered line.Frontier
 	for id := range l.met {
 		if root := l.met.itself(id); root != nil {
 			covered = covered.Join(root.Covers)
 		}
 	}
-	for _, span := range l.stored.Beyond(covered) {
-		if err := l.eachStoredCopy(ctx, span, read); err != nil {
-			return err
-		}
-	}
-	return nil
+	return l.stored.Beyond(covered)
 }
 
 func (b *batch) eachStoredCopy(ctx context.Context, span objectdb.Span, visit func(id object.ID, landed []object.ID) error) error {

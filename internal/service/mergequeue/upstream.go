@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -19,30 +18,17 @@ import (
 // the branch has reverted it since. So each commit of a change is compared with all of those, of which a
 // busy trunk has thousands. A patchCache makes that a scan of numbers in memory: a node works out each
 // stored commit's footprint once, and its patch id only if some footprint matches.
-const (
-	blockPositions = 256
-	// A full cache has a quarter of a million commits, in about 30 MB.
-	maxCachedBlocks = 1024
-	// scanBytes is the work of passing one position.
-	scanBytes = 16
-)
-
 type patchCache struct {
-	// A line and a position name one commit for ever, so no block goes out of date.
-	blocks *otter.Cache[blockKey, *[blockPositions]atomic.Pointer[patch]]
+	blocks positionCache[patch]
+	// clues are for reland.go.
+	clues positionCache[clues]
 	// recent carries patches over from the batch that made their commits, when the trees were at hand.
 	recent *otter.Cache[object.ID, *patch]
 }
 
-// blockKey is where a block begins.
-type blockKey struct {
-	line  refdb.LineKey
-	first line.Position
-}
-
 func newPatchCache() *patchCache {
 	return &patchCache{
-		blocks: otter.Must(&otter.Options[blockKey, *[blockPositions]atomic.Pointer[patch]]{MaximumSize: maxCachedBlocks}),
+		blocks: newPositionCache[patch](), clues: newPositionCache[clues](),
 		recent: otter.Must(&otter.Options[object.ID, *patch]{MaximumSize: maxQueuedChanges}),
 	}
 }
@@ -104,34 +90,6 @@ func (b *batch) patchAt(ctx context.Context, on *objectdb.Line, at line.Position
 	return b.newPatch(ctx, root.ID, from, root.Tree)
 }
 
-// eachStoredPatch visits the patches of a span.
-func (b *batch) eachStoredPatch(ctx context.Context, span objectdb.Span, visit func(*patch) error) error {
-	on := refdb.LineKey{Repo: span.Line.Repo().ID, ID: span.Line.ID}
-	for at := span.After + 1; at <= span.Last; {
-		key := blockKey{on, at - at%blockPositions}
-		block, ok := b.patches.blocks.GetIfPresent(key)
-		if !ok {
-			block, _ = b.patches.blocks.SetIfAbsent(key, new([blockPositions]atomic.Pointer[patch]))
-		}
-		err := budget.Work(ctx, blockPositions*scanBytes)
-		for ; err == nil && at <= min(span.Last, key.first+blockPositions-1); at++ {
-			cell := &block[at-key.first]
-			if cell.Load() == nil {
-				p, err := b.patchAt(ctx, span.Line, at)
-				if err != nil {
-					return err
-				}
-				cell.Store(p)
-			}
-			err = visit(cell.Load())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // alreadyTaken returns the commits of the change whose patches the branch has taken since the two forked. They
 // forked where the change's latest landed ancestor is on the branch, as itself or as the queue's copy.
 func (l *landing) alreadyTaken(ctx context.Context) (map[object.ID]bool, error) {
@@ -172,7 +130,7 @@ func (l *landing) alreadyTaken(ctx context.Context) (map[object.ID]bool, error) 
 		}
 	}
 	for _, span := range stored {
-		if err := l.eachStoredPatch(ctx, span, compare); err != nil {
+		if err := l.patches.blocks.each(ctx, span, l.patchAt, compare); err != nil {
 			return nil, err
 		}
 	}
