@@ -47,12 +47,17 @@ type droppedHistory struct {
 	// behind is what every commit of the history reaches, and so holds no copy of one. It is nil until one has been read.
 	behind line.Frontier
 	// from is the first position of each line that has any of the history.
-	from    map[line.ID]line.Position
-	holders Holders
+	from map[line.ID]line.Position
+	// searched says how far some lines have been read for copies.
+	searched map[line.ID]line.Position
+	holders  Holders
 }
 
 func newDroppedHistory(reader *objectdb.Reader) *droppedHistory {
-	return &droppedHistory{reader: reader, has: map[object.ID]bool{}, sought: map[object.ID]bool{}, from: map[line.ID]line.Position{}}
+	return &droppedHistory{
+		reader: reader, has: map[object.ID]bool{}, sought: map[object.ID]bool{},
+		from: map[line.ID]line.Position{}, searched: map[line.ID]line.Position{},
+	}
 }
 
 // doubt keeps the first failure. None stops the purge, since a secret must go even if a pack is lost.
@@ -147,8 +152,9 @@ func (d *droppedHistory) add(root objectdb.Root) {
 }
 
 // findOnOtherLines marks the lines that have one of the sought commits itself.
-func (d *droppedHistory) findOnOtherLines(ctx context.Context) {
+func (d *droppedHistory) findOnOtherLines(ctx context.Context, onProgress func()) {
 	for ids := range slices.Chunk(slices.SortedFunc(maps.Keys(d.sought), object.ID.Compare), idsPerSearch) {
+		onProgress()
 		d.doubt(d.reader.Locate(ctx, objectdb.Search{
 			IDs: ids, Lacks: func(object.ID) bool { return true },
 			Try: func(ctx context.Context, records []*refdb.Record) error {

@@ -1,13 +1,14 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/mergequeue"
@@ -18,78 +19,57 @@ import (
 // The merge queue of any branch may have copied a purged history. No table leads from a commit to its copies, and only a
 // squash itself lists its parts. So a purge reads the commits of every line, but for those that the history rests on.
 
-// maxCommitsSearched bounds what is read of the likely lines, and again of the others (I7).
-var maxCommitsSearched = 50_000
+// A line is read in stretches of so many commits, of which some go side by side. Beside those the search keeps only what it
+// has found, and how far it has read up to maxLinesNoted lines, which a later pass need not read again (I7).
+var commitsPerStretch line.Position = 4096
 
-const linesSearchedAtOnce = 16
+const stretchesAtOnce, maxLinesNoted = 32, 1 << 20
 
-var (
-	errLongTrunk = errors.New("trunk and the merge queue have too many newer commits to search them for the queue's squashes")
-	errManyLines = errors.New("the other branches have too many commits, so the merge queue's copies were sought only on trunk and in the queue")
-)
-
-// copySearch finds the merge queue's copies of a history.
+// copySearch is one pass in search of the merge queue's copies of a history.
 type copySearch struct {
 	*droppedHistory
-	// likely are the lines of trunk and of the queue.
-	likely, others lineList
-	// longTrunk is trunk's record, if it was too long to be among them.
-	longTrunk *refdb.Record
+	// onProgress is called now and then while the pass gets on.
+	onProgress func()
+	mu         sync.Mutex
+	reading    panics.Group
 }
 
-type lineList struct {
-	records []*refdb.Record
-	commits int
+func (d *droppedHistory) newCopySearch(onProgress func()) *copySearch {
+	s := &copySearch{droppedHistory: d, onProgress: onProgress}
+	s.reading.SetLimit(stretchesAtOnce)
+	return s
 }
 
-// add takes in each record of a scan.
-func (s *copySearch) add(r *refdb.Record) {
-	commits := int(r.Line.Visible()) - int(s.behind.At(r.Line.ID))
-	list, tooLong := &s.others, errManyLines
-	if s.reader.Repo.HasBeenTrunk(r.Ref()) || cluster.MadeByQueue(r.Ref()) {
-		list, tooLong = &s.likely, errLongTrunk
+// add begins to read the line of a record. It waits while many others are being read.
+func (s *copySearch) add(ctx context.Context, r *refdb.Record) {
+	after, last := max(s.behind.At(r.Line.ID), s.searched[r.Line.ID]), r.Line.Visible()
+	if after >= last || len(s.has) == 0 {
+		return
 	}
-	switch {
-	case commits <= 0 || len(s.has) == 0:
-	case list.commits+commits <= maxCommitsSearched:
-		list.records, list.commits = append(list.records, r), list.commits+commits
-	default:
-		s.doubt(tooLong)
-		if r.Exists() && r.Ref() == s.reader.Repo.Trunk {
-			s.longTrunk = r
-		}
+	if len(s.searched) < maxLinesNoted {
+		s.searched[r.Line.ID] = last
 	}
-}
-
-// run marks the first copy on each line, and has it sought on the lines that were not read.
-func (s *copySearch) run(ctx context.Context) {
-	var mu sync.Mutex
-	var searches panics.Group
-	searches.SetLimit(linesSearchedAtOnce)
-	for _, r := range slices.Concat(s.likely.records, s.others.records) {
-		searches.Go(func() error {
-			first, err := s.firstCopyOn(ctx, r)
-			mu.Lock()
-			defer mu.Unlock()
-			s.found(first)
+	for ; after < last && ctx.Err() == nil; after += commitsPerStretch {
+		stretch := objectdb.Span{After: after, Last: min(after+commitsPerStretch, last)}
+		s.onProgress()
+		s.reading.Go(func() error {
+			first, err := s.firstCopyOn(ctx, r, stretch)
+			if first.Line != nil {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.mark(first.Mark())
+				s.sought[first.ID] = true // A line that is made meanwhile may have it too.
+			}
 			return err
 		})
 	}
-	s.doubt(searches.Wait())
-	if s.longTrunk != nil {
-		s.doubt(s.searchIndex(ctx, s.longTrunk))
-	}
 }
 
-func (s *copySearch) found(root objectdb.Root) {
-	if root.Line != nil {
-		s.mark(root.Mark())
-		s.sought[root.ID] = true
-	}
-}
+// finish returns once the first copy on each line is marked.
+func (s *copySearch) finish(ctx context.Context) { s.doubt(cmp.Or(s.reading.Wait(), ctx.Err())) }
 
-// firstCopyOn returns the zero Root if a line has none. If its packs are compacted meanwhile, it reads the record again.
-func (s *copySearch) firstCopyOn(ctx context.Context, r *refdb.Record) (first objectdb.Root, _ error) {
+// firstCopyOn returns the zero Root if a stretch of a line has none. If its packs are compacted meanwhile, it reads the record again.
+func (s *copySearch) firstCopyOn(ctx context.Context, r *refdb.Record, stretch objectdb.Span) (first objectdb.Root, _ error) {
 	name, reader := r.Line.Name, s.reader.Store.NewReader(s.reader.Repo)
 	err := reader.Replan(ctx, maxHideAttempts, func(ctx context.Context) (err error) {
 		if r == nil {
@@ -99,7 +79,9 @@ func (s *copySearch) firstCopyOn(ctx context.Context, r *refdb.Record) (first ob
 				return err
 			}
 		}
-		first, err = s.firstCopyIn(ctx, reader.Open(r.Line).Whole())
+		span := reader.Open(r.Line).Whole()
+		span.After, span.Last = stretch.After, min(stretch.Last, span.Last)
+		first, err = s.firstCopyIn(ctx, span)
 		r = nil
 		return err
 	}, nil)
@@ -111,7 +93,7 @@ func (s *copySearch) firstCopyIn(ctx context.Context, span objectdb.Span) (objec
 		_, listed := s.has[id]
 		return listed
 	}
-	for at := s.behind.At(span.Line.ID) + 1; at <= span.Last; at++ {
+	for at := span.After + 1; at <= span.Last; at++ {
 		root, err := span.Line.Root(ctx, at)
 		var originals []object.ID
 		if err == nil {
@@ -125,23 +107,6 @@ func (s *copySearch) firstCopyIn(ctx context.Context, span objectdb.Span) (objec
 		}
 	}
 	return objectdb.Root{}, nil
-}
-
-// searchIndex finds the copies that a ref's packs file under their originals, which are all but some squashes.
-func (s *copySearch) searchIndex(ctx context.Context, r *refdb.Record) error {
-	tip, err := s.reader.TipRoot(ctx, r)
-	if err != nil {
-		return err
-	}
-	for id := range s.has {
-		root, found, err := s.reader.Open(r.Line).Whole().FindLanded(ctx, id, tip)
-		if err != nil {
-			return err
-		} else if found {
-			s.found(root)
-		}
-	}
-	return nil
 }
 
 // originalsOf returns the pushed commits from which the merge queue made a root, if it did.

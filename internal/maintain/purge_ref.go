@@ -42,6 +42,8 @@ type RefPurge struct {
 	Meant func(pin *refdb.Record) bool
 	// RestartPushes returns once no push that has begun can land without being built again.
 	RestartPushes func(context.Context) error
+	// OnProgress, if not nil, is called often while the search for holders gets on, which may take minutes. By then the ref is purged.
+	OnProgress func()
 }
 
 // Run hides the history, stops the writers that have seen it, and only then looks for the refs that hold it.
@@ -93,14 +95,18 @@ func (p RefPurge) drop(ctx context.Context, pins []*refdb.Record, lines []line.N
 
 // findHolders names the holders afresh, and returns those that are the queue's litter.
 func (p RefPurge) findHolders(ctx context.Context, dropped *droppedHistory, purged map[line.Name]bool) (litter []*refdb.Record, _ error) {
-	search := &copySearch{droppedHistory: dropped}
-	if err := p.scan(ctx, search.add); err != nil {
+	search := dropped.newCopySearch(p.noteProgress)
+	err := p.scan(ctx, func(r *refdb.Record) {
+		p.noteProgress()
+		search.add(ctx, r)
+	})
+	if search.finish(ctx); err != nil {
 		return nil, err
 	}
-	search.run(ctx)
-	dropped.findOnOtherLines(ctx)
+	dropped.findOnOtherLines(ctx, p.noteProgress)
 	dropped.holders.Refs, dropped.holders.More = []Holder{}, false
-	err := p.scan(ctx, func(r *refdb.Record) {
+	err = p.scan(ctx, func(r *refdb.Record) {
+		p.noteProgress()
 		// What is left of the purged lines is there for borrowers, which are named in their own right.
 		expired := p.hasExpired(r)
 		if expired && purged[r.Line.Name] || !dropped.isHeldBy(r, expired) {
@@ -115,6 +121,12 @@ func (p RefPurge) findHolders(ctx context.Context, dropped *droppedHistory, purg
 	return slices.DeleteFunc(litter, func(r *refdb.Record) bool {
 		return slices.Contains(dropped.holders.Refs, Holder{Ref: mergequeue.BranchOf(r.Ref())})
 	}), err
+}
+
+func (p RefPurge) noteProgress() {
+	if p.OnProgress != nil {
+		p.OnProgress()
+	}
 }
 
 // linesOf returns the lines of some pins, the private ones first, and then their bases, which only they may have kept.

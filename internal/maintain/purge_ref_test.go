@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
@@ -170,21 +171,29 @@ func TestARepeatedPurgeDoesNotSayThatNoRefHoldsWhatItHasHidden(t *testing.T) {
 	})
 }
 
-func TestAPurgeThatCannotReadEveryBranchIsUnsure(t *testing.T) {
-	defer func(most int) { maxCommitsSearched = most }(maxCommitsSearched)
-	maxCommitsSearched = 2
-	for ref, want := range map[string]error{trunk: errLongTrunk, "refs/heads/other": errManyLines} {
-		inWorld(t, func(t *testing.T, w *world) {
-			w.SetGrace(grace)
-			w.grow(trunk, 5) // What the history rests on is not read.
-			w.commit("refs/heads/sure", w.tips[trunk])
-			w.purge("refs/heads/sure", false)
-			w.commit("refs/heads/leak", w.tips[trunk])
-			w.grow(ref, 3)
-			if holders := w.tryPurge("refs/heads/leak", false); holders.Unsure != want.Error() {
-				t.Errorf("with a long %s, the purge answered %+v", ref, holders)
-			}
-		})
+func TestAPurgeFindsACopyAnywhereOnALongBranch(t *testing.T) {
+	defer func(most line.Position) { commitsPerStretch = most }(commitsPerStretch)
+	commitsPerStretch = 2
+	for _, ref := range []string{trunk, "refs/heads/other"} {
+		for before := range 5 {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.SetGrace(grace)
+				w.grow(trunk, 2)
+				w.grow("refs/heads/innocent", 5)
+				secret := w.commit("refs/heads/leak", w.tips[trunk])
+				parent, tree := w.grow(ref, 1+before), w.client.Tree(pushtest.Files{"key": "secret"})
+				headers := fmt.Appendf(nil, "tree %s\nparent %s\nauthor A <a@b> 1 +0000\ncommitter A <a@b> 1 +0000\n", tree, parent)
+				data, err := w.Store.NewReader(w.Repo).SignLanded(headers, "copy\n", []object.ID{secret})
+				if err != nil {
+					t.Fatal(err)
+				}
+				tip := w.client.CommitTree(tree, w.client.Add(object.TypeCommit, data, tree, parent))
+				w.Push(ref, tip, w.client.Pack(tip, parent))
+				if got := w.purge("refs/heads/leak", false).Refs; !slices.Equal(got, []Holder{{Ref: ref}}) {
+					t.Errorf("with a copy after %d commits of %s, the purge named %v", before, ref, got)
+				}
+			})
+		}
 	}
 }
 

@@ -3,8 +3,11 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"net/http"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -20,8 +23,55 @@ type Purge struct {
 	maintain.Holders
 }
 
+// purge keeps its client waiting for as long as the search gets on. One that gave up would repeat the purge, and that could
+// no longer tell what the history was.
+func (s *server) purge(w http.ResponseWriter, r request) error {
+	answer := &slowAnswer{ResponseWriter: w, last: time.Now()}
+	return untimed(func(ctx context.Context, r request) (Purge, error) {
+		purged, err := s.purgeRef(ctx, r, answer.keepAlive)
+		if err != nil && answer.hasBegun {
+			purged.Refs, purged.Unsure, err = append([]maintain.Holder{}, purged.Refs...), err.Error(), nil
+		}
+		return purged, err
+	})(answer, r)
+}
+
+// blankEvery is well within a client's patience.
+var blankEvery = 15 * time.Second
+
+// slowAnswer is a success that may begin with blanks, which JSON allows.
+type slowAnswer struct {
+	http.ResponseWriter
+	last     time.Time
+	hasBegun bool
+}
+
+func (a *slowAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *slowAnswer) WriteHeader(status int) {
+	if !a.hasBegun {
+		a.hasBegun = true
+		a.ResponseWriter.WriteHeader(status)
+	}
+}
+
+func (a *slowAnswer) keepAlive() {
+	if time.Since(a.last) < blankEvery {
+		return
+	}
+	a.last = time.Now()
+	control := http.NewResponseController(a)
+	_ = control.SetWriteDeadline(a.last.Add(callTimeout))
+	a.Header().Set("Content-Type", "application/json")
+	a.Header().Set("X-Accel-Buffering", "no")
+	a.WriteHeader(http.StatusOK)
+	_, _ = io.WriteString(a, " ") // If the client has gone, the context ends.
+	_ = control.Flush()
+	_ = control.SetWriteDeadline(time.Time{})
+}
+
 // purgeRef deletes a ref by the rules of a push, unless only its former history is to go, and then drops all that it has left.
-func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error) {
+func (s *server) purgeRef(ctx context.Context, r request, onProgress func()) (purged Purge, _ error) {
 	purged.Ref = r.ref()
 	if err := checkRefName(purged.Ref); err != nil {
 		return purged, err
@@ -44,7 +94,7 @@ func (s *server) purgeRef(ctx context.Context, r request) (purged Purge, _ error
 	}
 	s.Gateway.Lander.HandleDiscards(ctx, r.Repo.ID, purged.Ref)
 	purged.Holders, err = maintain.RefPurge{
-		Store: s.ObjectDB, Catalog: s.Catalog, Repo: r.Repo, Ref: purged.Ref, KeepsRef: keepsRef,
+		Store: s.ObjectDB, Catalog: s.Catalog, Repo: r.Repo, Ref: purged.Ref, KeepsRef: keepsRef, OnProgress: onProgress,
 		Meant: func(pin *refdb.Record) bool { // This node may have been paused, while the ref began another life.
 			wasDeleted := !purged.Deleted.IsZero() && (pin.Tip == purged.Deleted || pin.Line.ID == current.Line.ID)
 			return wasDeleted || slices.ContainsFunc(left, func(seen *refdb.Record) bool { return seen.Key == pin.Key })

@@ -73,7 +73,7 @@ func (s *server) routes() []route {
 		{"PUT /api/v1/repos/{repo}/agreements/{server}/refs/{ref...}", auth.Write, document(s.swapAgreement)},
 		{commitRoute, auth.Write, document(s.createCommit)},
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
-		{"POST /api/v1/repos/{repo}/purge/refs/{ref...}", auth.Admin, untimed(s.purgeRef)},
+		{"POST /api/v1/repos/{repo}/purge/refs/{ref...}", auth.Admin, s.purge},
 		{"GET /api/v1/repos/{repo}/queue", auth.Read, document(s.listChanges)},
 		{"GET /api/v1/repos/{repo}/queue/{commit}", auth.Read, s.awaitChange},
 		{"POST /api/v1/repos/{repo}/queue/{commit}/approvals", auth.Read, document(s.approveChange)},
