@@ -188,7 +188,7 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 			h.trunkRecord, err = h.readTrunk(ctx)
 		}
 		if err == nil && h.trunkRecord.Exists() {
-			root, err = h.reader.TipRoot(ctx, h.trunkRecord)
+			root, err = h.lastOfTrunk(ctx)
 		}
 		if err != nil {
 			return false, err
@@ -196,6 +196,19 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 		h.trunk = &root
 	}
 	return reaches(ctx, h.trunk, n)
+}
+
+// lastOfTrunk returns trunk's tip, or if that is lost, its last root before the loss. That excuses no more than the tip would.
+func (h *history) lastOfTrunk(ctx context.Context) (objectdb.Root, error) {
+	root, err := h.reader.TipRoot(ctx, h.trunkRecord)
+	lost := h.trunkRecord.Line.FirstLost()
+	if !errors.Is(err, line.ErrLost) || len(lost) == 0 {
+		return root, err
+	}
+	if lost[0].After == 0 {
+		return objectdb.Root{}, nil
+	}
+	return h.reader.Open(h.trunkRecord.Line).Root(ctx, lost[0].After)
 }
 
 // readTrunk returns a record by which an update may be accepted. If trunk only grows, an old one excuses no more than the truth
