@@ -58,6 +58,8 @@ type queue struct {
 	usual, large []*waiter
 	// largeIsNext is set after a usual batch.
 	largeIsNext bool
+	// lap is that of the last large change to have been taken.
+	lap int
 	// moved is when it began, or last ended a try that did not fail.
 	moved time.Time
 }
@@ -71,7 +73,9 @@ type waiter struct {
 	done   chan struct{}
 
 	// tried is set if the change has been merged outside the queue.
-	tried    bool
+	tried bool
+	// lap is set if the change is large.
+	lap      int
 	failures int
 	// gone counts those of its failures in which a pack was gone.
 	gone int
@@ -127,12 +131,24 @@ func (qs *queues) join(key refstore.Key, w *waiter) (first bool, err error) {
 		qs.byRef[key] = q
 	}
 	if w.large {
-		q.large = append(q.large, w)
+		q.addLarge(w)
 	} else {
 		q.usual = append(q.usual, w)
 	}
 	qs.count(w, +1)
 	return first, nil
+}
+
+// addLarge has credentials take turns: each has one large change in a lap. So one that has many delays another's by one of them.
+func (q *queue) addLarge(w *waiter) {
+	w.lap = q.lap + 1
+	for _, other := range q.large {
+		if other.caller.Credential == w.caller.Credential {
+			w.lap = other.lap + 1
+		}
+	}
+	at, _ := slices.BinarySearchFunc(q.large, w.lap+1, func(other *waiter, lap int) int { return cmp.Compare(other.lap, lap) })
+	q.large = slices.Insert(q.large, at, w)
 }
 
 // leave gives a waiter's result to its sender.
@@ -185,6 +201,9 @@ func (qs *queues) next(key refstore.Key) []*waiter {
 		delete(qs.byRef, key)
 	}
 	batch := slices.Clone((*from)[:n])
+	if n > 0 && batch[0].large {
+		q.lap = batch[0].lap
+	}
 	*from = slices.Delete(*from, 0, n)
 	return batch
 }

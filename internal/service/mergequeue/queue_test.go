@@ -26,7 +26,6 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // gated holds up the first swap until it is opened.
@@ -427,7 +426,6 @@ func TestABatchDoesNotStaySmallIfThatDoesNotHelp(t *testing.T) {
 }
 
 func TestAChangeWaitsForFewOfAnotherCredentialsCostlyOnes(t *testing.T) {
-	knownbug.Expect(t, "costly-changes-slow-a-queue", "it waited for 100 costly changes")
 	qs, key := &New(Config{}).queues, refstore.Key{Name: "main"}
 	for _, credential := range append(slices.Repeat([]string{"hog"}, 100), "other") {
 		if _, err := qs.join(key, &waiter{change: &change{caller: admit.Caller{Credential: credential}, large: true}}); err != nil {
@@ -440,5 +438,27 @@ func TestAChangeWaitsForFewOfAnotherCredentialsCostlyOnes(t *testing.T) {
 	}
 	if ahead > 1 {
 		t.Errorf("it waited for %d costly changes", ahead)
+	}
+}
+
+func TestACredentialsCostlyChangesKeepTheirOrderAndAreNotStarvedByNewcomers(t *testing.T) {
+	qs, key := &New(Config{}).queues, refstore.Key{Name: "main"}
+	join := func(credential string) *waiter {
+		w := &waiter{change: &change{caller: admit.Caller{Credential: credential}, large: true}}
+		if _, err := qs.join(key, w); err != nil {
+			t.Fatal(err)
+		}
+		return w
+	}
+	own := []*waiter{join("fleet"), join("fleet"), join("fleet")}
+	var taken []*waiter
+	for i := range 8 {
+		join(fmt.Sprint("newcomer", i))
+		if w := qs.next(key)[0]; w.caller.Credential == "fleet" {
+			taken = append(taken, w)
+		}
+	}
+	if !slices.Equal(taken, own) {
+		t.Errorf("%d of its %d changes were taken, or not in order", len(taken), len(own))
 	}
 }
