@@ -60,7 +60,7 @@ func TestADeveloperReadsARepository(t *testing.T) {
 	const program, branch = "package main\n\nfunc main() {\n\tprintln(\"héllo\")\n}\n", "team/a+b#1"
 	for name, text := range map[string]string{
 		"README.md": "hello\n", "src/main.go": program, "src/logo.png": "\x00", "src/100% #?.txt": "odd", "src/caf\xe9": "latin",
-		markup: markup + "\u202e\u200b\U000e0041", "info/refs": "not Git's",
+		markup: markup + "\u202e\u200b\U000e0041\u3164\U000e0100", "info/refs": "not Git's",
 	} {
 		git.Write(name, []byte(text))
 	}
@@ -81,7 +81,7 @@ func TestADeveloperReadsARepository(t *testing.T) {
 			has(":target", `println("héllo")`), shows("clone", "git clone "+home+".git"),
 		}},
 		{"the first page leads to the files", []action{chromedp.Navigate(root + "/"), follow("demo"), has("#view a", "README.md")}},
-		{"names and contents stay text", []action{follow(markup), has("#L1", markup+"‹U+202E›‹U+200B›‹U+E0041›")}},
+		{"names and contents stay text", []action{follow(markup), has("#L1", markup+"‹U+202E›‹U+200B›‹U+E0041›‹U+3164›‹U+E0100›")}},
 		{"a file may have a path of Git's", []action{follow("Files"), follow("info/"), follow("refs"), has("#L1", "not Git's")}},
 		{"odd names have addresses", []action{
 			follow("Branches"), follow(branch), follow("src/"), follow("100% #?.txt"), has("#L1", "odd"),

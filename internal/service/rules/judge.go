@@ -263,7 +263,7 @@ func (j *judgement) paths(changes []change, advice string) error {
 		err := j.apply(Paths, c.path, func(r *compiled) string {
 			for _, denied := range r.paths {
 				if denied.denies(c) {
-					return fmt.Sprintf("changes %q, and %.200q may not change; %s", shown(c.path), denied.glob, advice)
+					return denied.fault(c) + "; " + advice
 				}
 			}
 			return ""

@@ -119,7 +119,18 @@ func closeBraces(beginning string) string {
 // denies reports whether the glob covers a change. As in Git's pathspecs, a folder covers all that is in it.
 // A link or a submodule in place of a folder above the glob is covered too, since a checkout would find files through it.
 func (d deniedPath) denies(c *change) bool {
-	matches := func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, c.path) }
 	leadsElsewhere := c.mode.IsSymlink() || c.mode != 0 && c.mode.Type() == object.TypeCommit
-	return slices.ContainsFunc(d.within, matches) || leadsElsewhere && slices.ContainsFunc(d.above, matches)
+	return matchesAny(d.within, c.path) || leadsElsewhere && matchesAny(d.above, c.path)
+}
+
+func matchesAny(patterns []string, path string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, path) })
+}
+
+// fault says what is wrong with a change that the glob denies.
+func (d deniedPath) fault(c *change) string {
+	if matchesAny(d.within, c.path) {
+		return fmt.Sprintf("changes %q, and %.200q may not change", shown(c.path), d.glob)
+	}
+	return fmt.Sprintf("puts a link or a submodule at %q, through which a checkout could find other files at %.200q", shown(c.path), d.glob)
 }

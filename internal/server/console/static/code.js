@@ -5,8 +5,9 @@ import { element } from "./draw.js";
 // A page shows so many lines of patches at first. The other files are drawn when they are opened.
 const OPEN_LINES = 3000;
 
-// visible spells out the characters that would hide or reorder what a reader sees.
-const UNSEEN = /[\0-\x08\v-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2060-\u2069\ufeff\u{e0000}-\u{e007f}]/gu;
+// visible spells out the characters that would hide or reorder what a reader sees. It spares the joiners and the two selectors
+// without which emoji and some scripts cannot be written.
+const UNSEEN = /[\0-\x08\v-\x1f\x7f-\x9f\u2028\u2029\ufff9-\ufffb]|(?![\u200c\u200d\ufe0e\ufe0f])\p{Default_Ignorable_Code_Point}/gu;
 export const visible = (text) => text.replace(UNSEEN, (c) => `‹U+${c.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
 
 const cell = (text) => element("td", {}, visible(text));
