@@ -18,10 +18,16 @@ Nothing was timed.
 
 Rounds have every waiting change at hand, so they add whoever queues a lower commit later, with no read.
 
+Statuses count on every branch, and a change can come and go between two rounds. So each commit also has a note for the whole repository, which is read with its approvals.
+It is an outcome, since 0.5 would take any record of the statuses' kind for a status. It expires after a week, so a change still copies it.
+
 ## Names
 
 A commit takes the `-o change` that it last had as a tip. A change may grow under its name, so a version is no rival of one that it is built on, unless that was a change's tip.
 Without that rule, to add a commit dropped every other stack on the first ones.
+
+The commits beneath such a tip are *parts* of the change that first brought them. The first idea was to give them its name. But then two stacks on different parts pass for versions of each other, and a stack that lands
+says that the name has. So a part is only ever replaced, and replaces nothing. One that is pushed as a tip is a part no longer. If the stack came first, the shared commit is the stack's.
 
 ## Earlier releases
 

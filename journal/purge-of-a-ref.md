@@ -28,7 +28,8 @@ The queue's copies have other ids, and any branch has a queue. In 0.5 they were 
 |---|---|
 | File a copy under its originals in the shards' tables | Every table would be built again, and a root does not list a squash's parts. |
 | Read only trunk and `refs/queue/` | A copy on `develop` would be answered with "no other ref". |
-| **Read every line's own commits, up to a bound, and be unsure past it** | Chosen. Trunk and the queue have a bound of their own, so they are searched in any repository. What the history's oldest commits cover is skipped, since no ancestor is a copy. |
+| Read every line's own commits, up to a bound, and be unsure past it | Built first. It was [always unsure](bugs/purge-is-always-unsure-in-a-large-repository.md) in a large repository. |
+| **Read them all** | Chosen. What the history's oldest commits cover is skipped, since no ancestor is a copy. |
 
 ## Wrong guesses
 

@@ -32,4 +32,4 @@ After a restore from a backup that is older than the upgrade, the landings since
 An administrator's push may bring a forged commit in, perhaps through a mirror, and one may have been stored before the upgrade. From 0.6 the queue believes such a commit only if its tree has the edit
 of the commit that it stands for, and otherwise asks for a rebase (`TestAStoredForgeryDoesNotHaveAChangePassForLanded`). To refuse every such repeat would have broken each stack on an old landing.
 
-But if the queue rebases or squashes a stored forgery, the copy gets a signature that counts. The original is not at hand then, and to drop the claim could land a true change twice.
+If the queue rebases or squashes such a commit, [the copy says that the claim is unproven](bugs/queue-copies-a-forged-landing.md).

@@ -35,7 +35,7 @@ Their squashes stand only for their last commits. An upgrade or a restore [seeks
 - The doubt is saved before the comparison. If that can never be made, the change is `unknown`, and names the squash. It used to be `dropped`.
 - The outcome of a change that landed in such a squash never expires. There can be no more of those than the week before the upgrade had.
 
-Two things are left. An outcome that had expired before the upgrade is gone, and the part then lands again if it is pushed, as 0.4 documented.
+Two things are left. An outcome that had expired before the upgrade is gone, so from 0.6 [an admission seeks such a squash](bugs/part-of-an-old-squash-lands-again.md) after all.
 And a search that 0.5 gave up after 30 s is not begun again. From 0.6, rounds finish it.
 
 ## Details that the design page leaves out

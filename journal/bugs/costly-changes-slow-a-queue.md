@@ -1,4 +1,4 @@
-# Many costly changes that succeed slow a queue (open)
+# Many costly changes that succeed slow a queue
 
 **Found by** reading [the budgets](../queue-budgets.md).
 
@@ -6,6 +6,7 @@
 
 **Cause.** Each change has a budget, and no credential has one.
 
-**Fix.** None. Credentials could take turns, but changes are promised to land in order of arrival. A quota of pushes bounds the harm.
+**Fix.** Credentials take turns at the large changes, which the usual ones already overtook. Each credential's own keep their order. To refuse past a budget would have failed a fleet's sound pushes.
+Usual changes are served as before, each within its small budget.
 
-**Test.** `TestAChangeWaitsForFewOfAnotherCredentialsCostlyOnes`, which is expected to fail.
+**Test.** `TestAChangeWaitsForFewOfAnotherCredentialsCostlyOnes`, `TestACredentialsCostlyChangesKeepTheirOrderAndAreNotStarvedByNewcomers`.

@@ -6,6 +6,7 @@
 
 **Cause.** `newRevision` gives the name to the tip alone, so nothing ties the old first commit to the new one.
 
-**Still open.** No fix has been tried. When a version is replaced, also replace or name the pusher's changes that have a commit which it brought, and which the new version lacks.
+**Fix.** A commit's note keeps the name of the change that first brought it, and it is [a part of that](../commits-keep-their-past.md#names). A version that lacks a part replaces its pusher's stacks on it,
+and a later stack on it is refused. A stack on a part that was dropped on purpose is replaced too, and the push says so.
 
-**Test.** [The script](../../test/bugs/first-commit-of-a-replaced-version-lands.sh).
+**Test.** `TestAVersionReplacesTheStacksOnWhatItLeavesOut`, `TestAPartThatHasBecomeAChangeOutlastsItsFirstOne`, and the property of random stacks.

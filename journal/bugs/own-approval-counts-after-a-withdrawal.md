@@ -6,6 +6,7 @@
 
 **Cause.** Pushers are kept for each branch, while statuses count on all. A later pusher reaches an upper change only by `SharePushers`, which sees only what waits when a round runs.
 
-**Still open.** No fix has been tried. Keep a commit's pushers beside its statuses, and write them at admission.
+**Fix.** A commit's pushers are also kept for the whole repository, in the slot of its statuses. They are written before a push is answered, and read with each approval.
+In a repository that has approvals, that costs an admission one write for each new commit, and needs those commits' shards to be up.
 
-**Test.** [The script](../../test/bugs/own-approval-counts-after-a-withdrawal.sh).
+**Test.** `TestNoOneApprovesTheirOwnCommitBeneathAnothersChange`, and the property of random stacks.
