@@ -270,3 +270,23 @@ func TestACredentialsNamesAreWeighedAndDroppedWhereverTheyLie(t *testing.T) {
 	}
 	w.wantNamed("kept")
 }
+
+func TestADraftComesBeforeTheRecordsInDoubtAreRead(t *testing.T) {
+	w := newWorld(t, 4)
+	w.name(annsLaptop, "b")
+	w.push(ann, "old")
+	w.settle()
+	var drafts []string
+	req, before := request(ann), 0
+	req.Names = NameQuery{Namer: annsLaptop, Own: refstore.RecentMembers}
+	req.Meanwhile = func(d Draft) {
+		drafts = append(drafts, fmt.Sprint(w.Counts().Reads-before, refsIn(d.Named), d.Refs[:d.Changing], d.Refs[d.Changing:]))
+	}
+	w.wantShown(w.db, req, "old") // Nothing is in doubt.
+	w.push(ann, "new")
+	before = w.Counts().Reads
+	w.wantShown(w.db, req, "old", "new")
+	if want := []string{"1 [b] [refs/heads/new] [refs/heads/old]"}; !slices.Equal(drafts, want) {
+		t.Errorf("the drafts were %q, and not %q", drafts, want)
+	}
+}

@@ -51,6 +51,16 @@ type Request struct {
 	ForPush bool
 	// Names, if it has a User, asks for the caller's names too. They come in the same calls as the rows.
 	Names NameQuery
+	// Meanwhile, if set, is called if the rows leave more to be read, so that the caller's next reads can overlap that. It must not block.
+	Meanwhile func(Draft)
+}
+
+// Draft is what the first read of a listing has shown.
+type Draft struct {
+	Named Recalled
+	// Refs may be the caller's, and hardly any others are. The first Changing of them have lately been pushed to.
+	Refs     []string
+	Changing int
 }
 
 // Listing answers a Request.
@@ -68,26 +78,37 @@ type Listing struct {
 
 // Shown returns every ref that a caller owns, or fails. It reads the caller's rows, and asks the owner tables if those will not do.
 func Shown(ctx context.Context, db *refdb.DB, req Request) (Listing, error) {
-	if req.Names.User == "" {
-		return req.own(ctx, db, db.Store().Read)
-	}
-	var named *batch.Call[Recalled]
 	names := Names{db}.beginRecall(db.State(), req.Names)
-	first := func(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if hasNoRows := names.state.Rows.Readable(req.Repo) == nil; hasNoRows || req.Names.User == "" {
+		return req.shownApart(ctx, db)
+	}
+	var ofNames []refstore.Result
+	rows, unread := req.readRows(ctx, db, req.mostNotices(), func(ctx context.Context, queries ...refstore.Query) []refstore.Result {
 		results := db.Store().Read(ctx, append(queries, names.queries...)...)
-		named = batch.Go(func() (Recalled, error) { return names.finish(ctx, results[len(queries):]) })
+		ofNames = results[len(queries):]
 		return results
+	})
+	if ofNames == nil { // The rows have only just ceased to be read.
+		return req.shownApart(ctx, db)
 	}
-	if rows := &names.state.Rows; rows.Readable(req.Repo) == nil {
-		first, named = db.Store().Read, batch.Go(func() (Recalled, error) { return names.Recall(ctx, req.Names) })
+	named, unnamed := names.finish(ctx, ofNames)
+	if needsMore := len(rows.doubtful) > 0 || rows.isCut; needsMore && req.Meanwhile != nil && unread == nil && unnamed == nil {
+		req.Meanwhile(Draft{named, rows.refs(), len(rows.doubtful)})
 	}
-	listing, err := req.own(ctx, db, first)
-	if err != nil {
-		return listing, err
+	listing, err := req.own(ctx, db, rows, unread)
+	listing.Named = named
+	return listing, cmp.Or(err, unnamed)
+}
+
+// shownApart is Shown where the names have no rows to come with.
+func (req Request) shownApart(ctx context.Context, db *refdb.DB) (Listing, error) {
+	var named *batch.Call[Recalled]
+	if req.Names.User != "" {
+		named = batch.Go(func() (Recalled, error) { return Names{db}.Recall(ctx, req.Names) })
 	}
-	if named == nil { // The rows have only just ceased to be read.
-		listing.Named, err = names.Recall(ctx, req.Names)
-	} else {
+	rows, unread := req.readRows(ctx, db, req.mostNotices(), db.Store().Read)
+	listing, err := req.own(ctx, db, rows, unread)
+	if err == nil && named != nil {
 		listing.Named, err = named.Wait(ctx)
 	}
 	return listing, err
@@ -110,12 +131,26 @@ func (k *known) add(caller, group uint32, rows ...row) {
 	}
 }
 
-func (req Request) own(ctx context.Context, db *refdb.DB, first reader) (Listing, error) {
-	notices := maxReadNotices
-	if req.Shared {
-		notices = sharedRefs
+// refs has those in doubt first.
+func (k *known) refs() []string {
+	refs := append(make([]string, 0, len(k.doubtful)+len(k.own)+len(k.others)), k.doubtful...)
+	for _, rows := range [][]row{k.own, k.others} {
+		for _, r := range rows {
+			refs = append(refs, r.ref)
+		}
 	}
-	rows, unread := req.readRows(ctx, db, notices, first)
+	return refs
+}
+
+func (req Request) mostNotices() int {
+	if req.Shared {
+		return sharedRefs
+	}
+	return maxReadNotices
+}
+
+// own takes what readRows has returned.
+func (req Request) own(ctx context.Context, db *refdb.DB, rows known, unread error) (Listing, error) {
 	areWhole := unread == nil && !rows.isCut
 	costMore := len(rows.doubtful) > maxDoubtful && len(rows.doubtful)+len(rows.own)+len(rows.others) < usualRefs
 	if areWhole && !costMore {

@@ -88,9 +88,9 @@ func (v *Lister) tell(c Caller, notice string) { v.stateOfCaller(c).notice.Store
 const crowdedName = "Other tokens have made or named so many refs under your user name that some are not listed. " +
 	"Those of your own token all are. Give each client its own user name.\n"
 
-// ownRefs returns the refs that the caller owns, among some names, and the latest that it has named.
-func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Intervals, names owners.NameQuery, forPush bool) (owners.Listing, error) {
-	req := owners.Request{Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Shared: c.Who.IsShared(), ForPush: forPush, Names: names}
+// ownRefs returns the refs that the caller owns, among some names, and the latest that it has named. It fills in who asks.
+func (v *Lister) ownRefs(ctx context.Context, c Caller, req owners.Request) (owners.Listing, error) {
+	req.Repo, req.Caller, req.Shared = c.Repo.ID, owners.Caller(c.Who), c.Who.IsShared()
 	if isConfined := len(c.Who.Refs) > 0 || !c.Who.Allows(c.Repo.ID, auth.Write); isConfined && c.Who.Minted != "" {
 		req.MayChange = &c.Who.Refs
 	}
@@ -98,10 +98,10 @@ func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Interval
 	if err != nil {
 		return own, err
 	}
-	if (own.Crowded || own.Named.OthersCut && !forPush) && !c.Who.IsShared() {
+	if (own.Crowded || own.Named.OthersCut && !req.ForPush) && !c.Who.IsShared() {
 		v.tell(c, crowdedName)
 	}
-	if own.Named, err = v.withFormerNames(ctx, c, names, own.Named); err != nil {
+	if own.Named, err = v.withFormerNames(ctx, c, req.Names, own.Named); err != nil {
 		return own, err
 	}
 	return own, budget.CountListing(ctx, bytesOf(own))
@@ -171,6 +171,6 @@ func (g Visibility) Shows(ctx context.Context, ref string) bool {
 	if g.Strict(ctx, []string{ref}) {
 		return true
 	}
-	p, _ := g.lister.readPusher(ctx, *g.caller) // After a failure the push is refused, and can be run again.
+	p, _ := g.lister.readPusher(ctx, *g.caller, nil) // After a failure the push is refused, and can be run again.
 	return contains(p.owned, ref) || slices.Contains(p.latestNamed(), ref)
 }

@@ -57,8 +57,14 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	case len(q.wide) > 0:
 		refresh = v.refresh(s)
 	}
+	unlisted, complete := v.beginUnlisted(ctx, c, s, q), len(q.complete)
 	likely := q.likelyRef()
-	named, err := namedTips(&q, func(refs []string) ([]refdb.Tip, error) { return v.readNamed(ctx, c, hooks, likely, refs) })
+	named, err := namedTips(&q, func(refs []string) ([]refdb.Tip, error) {
+		if refresh != nil && likely == "" && !slices.ContainsFunc(refs, func(ref string) bool { return !q.listsWidely(s, ref) }) {
+			return listedTips(ctx, refresh, refs)
+		}
+		return v.readNamed(ctx, c, hooks, likely, refs)
+	})
 	if err != nil {
 		return FetchListing{}, err
 	}
@@ -79,19 +85,8 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		tips = existing(append(tips, more...))
 	}
 
-	var unlisted *batch.Call[unlistedRefs]
-	if slices.ContainsFunc(q.wide, s.hidesAny) {
-		unlisted = batch.Go(func() (unlistedRefs, error) { return v.unlistedTips(ctx, c, s, &q) })
-	}
-	var runs []Run
-	var trunk *refdb.Tip
-	if refresh != nil {
-		listed, err := refresh.Wait(ctx)
-		if err != nil {
-			return FetchListing{}, err
-		}
-		runs, trunk = listed.runs(q.wide...), &listed.trunk
-		tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool { return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref) })
+	if len(q.complete) > complete { // What is listed in full is no longer the caller's to read.
+		unlisted = v.beginUnlisted(ctx, c, s, q)
 	}
 	if unlisted != nil {
 		own, err := unlisted.Wait(ctx)
@@ -103,8 +98,18 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		}
 		tips = existing(append(tips, own.tips...))
 	}
-	if err := v.noteFetched(ctx, c, refsOf(named)); err != nil {
+	if err := v.noteFetched(ctx, c, refsOf(named)); err != nil { // It does not wait for the seal.
 		return FetchListing{}, err
+	}
+	var runs []Run
+	var trunk *refdb.Tip
+	if refresh != nil {
+		listed, err := refresh.Wait(ctx)
+		if err != nil {
+			return FetchListing{}, err
+		}
+		runs, trunk = listed.runs(q.wide...), &listed.trunk
+		tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool { return q.listsWidely(s, tip.Ref) })
 	}
 	answer := FetchListing{Runs: v.notingGlobs(ctx, c, v.merged(ctx, s.ID, interleave(runs, tips), q.complete), q.globs)}
 	for _, run := range runs {
@@ -125,6 +130,24 @@ func endsWithin(done <-chan struct{}, limit time.Duration) bool {
 	case <-time.After(limit):
 		return false
 	}
+}
+
+// listsWidely reports whether a ref is among those that the query's refresh lists.
+func (q *query) listsWidely(s *repoState, ref string) bool {
+	return hasAnyPrefix(ref, q.wide) && !s.unlisted.Contains(ref)
+}
+
+// listedTips takes some tips from a refresh. A plain fetch names its upstream, which is most often trunk.
+func listedTips(ctx context.Context, refresh *refresh, refs []string) ([]refdb.Tip, error) {
+	listed, err := refresh.Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tips := make([]refdb.Tip, len(refs))
+	for i, ref := range refs {
+		tips[i] = listed.tip(ref)
+	}
+	return tips, nil
 }
 
 // readNamed reads refs that a fetch asks for exactly. If it asks for one name, likely is the ref that this most often means.
@@ -174,19 +197,30 @@ type unlistedRefs struct {
 	named owners.Recalled
 }
 
-// unlistedTips reads the unlisted refs that the wide prefixes of a query list: the caller's own, and those that they have named.
-func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, q *query) (unlistedRefs, error) {
+// beginUnlisted returns nil if the wide prefixes of a query have no unlisted refs.
+func (v *Lister) beginUnlisted(ctx context.Context, c Caller, s *repoState, q query) *batch.Call[unlistedRefs] {
+	if !slices.ContainsFunc(q.wide, s.hidesAny) {
+		return nil
+	}
 	within := s.unlisted
 	for _, prefix := range slices.Concat([]string{branches, tags}, q.complete) {
 		if !hasAnyPrefix(prefix, q.wide) || slices.Contains(q.complete, prefix) {
 			within = within.Without(refstore.Below(prefix))
 		}
 	}
-	own, err := v.ownRefs(ctx, c, within, c.everyName(), false)
+	return batch.Go(func() (unlistedRefs, error) { return v.unlistedTips(ctx, c, within) })
+}
+
+// unlistedTips reads the refs within some that the caller owns, or has named.
+func (v *Lister) unlistedTips(ctx context.Context, c Caller, within refstore.Intervals) (unlistedRefs, error) {
+	ahead := readAhead{read: v.neededTips, repo: c.Repo.ID}
+	own, err := v.ownRefs(ctx, c, owners.Request{Within: within, Names: c.everyName(), Meanwhile: func(d owners.Draft) {
+		ahead.begin(ctx, unowned(d.Named.Names, d.Refs, within))
+	}})
 	if err != nil {
 		return unlistedRefs{}, incomplete(err)
 	}
-	named, err := v.tipsOfNames(ctx, c, own, within)
+	named, err := ahead.tips(ctx, unowned(own.Named.Names, refsOf(own.Tips), within))
 	return unlistedRefs{append(named, own.Tips...), own.Named}, err
 }
 

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/owners"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -106,12 +105,15 @@ func namedRefs(names []owners.Name) (refs []string) {
 	return refs
 }
 
-// tipsOfNames reads the refs that the caller has named and does not own, among some names.
-func (v *Lister) tipsOfNames(ctx context.Context, c Caller, own owners.Listing, within refstore.Intervals) ([]refdb.Tip, error) {
-	found, owned := own.Named, slices.Sorted(slices.Values(refsOf(own.Tips)))
-	refs := slices.DeleteFunc(namedRefs(found.Names), func(ref string) bool { return !within.Contains(ref) || contains(owned, ref) })
+// unowned returns, in order, those of a caller's names that are within some, and are not among its own refs. It sorts those.
+func unowned(names []owners.Name, own []string, within refstore.Intervals) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	slices.Sort(own)
+	refs := slices.DeleteFunc(namedRefs(names), func(ref string) bool { return !within.Contains(ref) || contains(own, ref) })
 	slices.Sort(refs)
-	return v.neededTips(ctx, c.Repo.ID, slices.Compact(refs))
+	return slices.Compact(refs)
 }
 
 // noteFetched remembers the refs that a fetch has found by name. The fetch fails for that only if a listing needs one, and waits for

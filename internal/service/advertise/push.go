@@ -46,9 +46,9 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	var got shown
 	var err error
 	if c.Branch == "" && c.Scope != allRefs {
-		trunk := v.beginTrunk(reads, s, c)
-		if p, err = v.readPusher(reads, c); err == nil {
-			p.trunk = trunk
+		early := earlyReads{trunk: v.beginTrunk(reads, s, c), others: readAhead{read: v.tips, repo: s.ID}}
+		if p, err = v.readPusher(reads, c, func(d owners.Draft) { v.beginOthers(reads, s, c, d, &early) }); err == nil {
+			p.early = &early
 			got, err = v.show(reads, s, p)
 		}
 		if err == nil && len(s.unlisted) > 0 {
@@ -81,18 +81,24 @@ type pusher struct {
 	own owners.Listing
 	// owned is the names in own, in order.
 	owned []string
-	// trunk is nil unless its read has begun.
-	trunk *batch.Call[[]refdb.Tip]
+	early *earlyReads
 	// names are the latest of the caller's, and allNames reads the rest if there may be any.
 	names    []owners.Name
 	allNames func() ([]owners.Name, error)
+}
+
+// earlyReads are those that overlap the reads of a pusher's own refs. Each is nil unless it has begun.
+type earlyReads struct {
+	trunk   *batch.Call[[]refdb.Tip]
+	refresh *refresh
+	others  readAhead
 }
 
 // firstNames is how many names a push asks for at first. Seldom are most of those its own refs.
 const firstNames = refstore.RecentMembers
 
 // readPusher reads the caller's own refs, notes and names, all at once.
-func (v *Lister) readPusher(ctx context.Context, c Caller) (_ *pusher, err error) {
+func (v *Lister) readPusher(ctx context.Context, c Caller, meanwhile func(owners.Draft)) (_ *pusher, err error) {
 	s, p := v.stateOf(c.Repo), &pusher{Caller: c}
 	p.allNames = sync.OnceValues(func() ([]owners.Name, error) {
 		if first := p.own.Named; !first.OwnCut && !first.OthersCut || c.Who.IsShared() {
@@ -106,7 +112,8 @@ func (v *Lister) readPusher(ctx context.Context, c Caller) (_ *pusher, err error
 	if c.Scope != "" {
 		within = within.Without(refstore.Below(c.Scope))
 	}
-	if p.own, err = v.ownRefs(ctx, c, within, c.latest(firstNames, firstNames), true); err != nil {
+	req := owners.Request{Within: within, Names: c.latest(firstNames, firstNames), ForPush: true, Meanwhile: meanwhile}
+	if p.own, err = v.ownRefs(ctx, c, req); err != nil {
 		return p, err
 	}
 	p.owned = slices.Sorted(slices.Values(append(refsOf(p.own.Tips), p.own.Unread...)))
@@ -169,23 +176,50 @@ func (v *Lister) beginTrunk(ctx context.Context, s *repoState, c Caller) *batch.
 	return batch.Go(func() ([]refdb.Tip, error) { return v.tips(ctx, s.ID, []string{s.Trunk}) })
 }
 
+// beginOthers begins what showLarge will most likely read, going by a draft of the caller's refs.
+func (v *Lister) beginOthers(ctx context.Context, s *repoState, c Caller, d owners.Draft, early *earlyReads) {
+	if s.mayChangeListed(c) && !s.large.cached() {
+		return
+	}
+	if s.mayChangeListed(c) && slices.ContainsFunc(d.Refs[:d.Changing], func(ref string) bool { return !s.isAgents(ref) }) {
+		early.refresh = v.refreshForPush(s)
+	}
+	if len(d.Named.Names) > 0 || slices.ContainsFunc(d.Refs, func(ref string) bool { return v.bringsTwin(s, ref) }) {
+		slices.Sort(d.Refs)
+		p := pusher{Caller: c, owned: d.Refs, names: d.Named.Names}
+		early.others.begin(ctx, v.besideOwn(s, p.owned, p.latestNamed()))
+	}
+}
+
+// besideOwn returns, in order, the refs that a push to a large repository is shown for its caller's own and named ones. Trunk is apart.
+func (v *Lister) besideOwn(s *repoState, owned, named []string) []string {
+	refs := slices.Clone(named)
+	for _, ref := range owned {
+		if v.bringsTwin(s, ref) {
+			refs = append(refs, ref)
+		}
+	}
+	return slices.DeleteFunc(withTwins(refs), func(ref string) bool { return contains(owned, ref) || ref == s.Trunk })
+}
+
 // showLarge reads trunk and the refs that the caller has named. On few shards it reads the small part of the listing too, so that a
 // push behaves there as on stock Git, unless the caller has no use for that.
 func (v *Lister) showLarge(ctx context.Context, s *repoState, p *pusher) (shown, error) {
 	var refresh *refresh // Its trip overlaps the other reads.
 	if v.wantsListed(s, p) {
-		refresh = v.refreshForPush(s)
+		if refresh = p.early.refresh; refresh == nil {
+			refresh = v.refreshForPush(s)
+		}
 	}
 	named := p.latestNamed()
-	refs := withTwins(slices.Concat(named, slices.DeleteFunc(slices.Clone(p.owned), func(ref string) bool { return !v.bringsTwin(s, ref) })))
-	refs = slices.DeleteFunc(refs, func(ref string) bool { return contains(p.owned, ref) || ref == s.Trunk })
-	if p.trunk == nil && (v.needsTrunk(s, p.Caller) || slices.Contains(named, namesake.Twin(s.Trunk))) {
+	refs := v.besideOwn(s, p.owned, named)
+	if p.early.trunk == nil && (v.needsTrunk(s, p.Caller) || slices.Contains(named, namesake.Twin(s.Trunk))) {
 		refs = append(refs, s.Trunk)
 	}
-	tips, err := v.tips(ctx, s.ID, refs)
+	tips, err := p.early.others.tips(ctx, refs)
 	var trunk []refdb.Tip
-	if err == nil && p.trunk != nil {
-		trunk, err = p.trunk.Wait(ctx)
+	if err == nil && p.early.trunk != nil {
+		trunk, err = p.early.trunk.Wait(ctx)
 	}
 	if err != nil {
 		return shown{}, err
@@ -303,7 +337,7 @@ func (v *Lister) Owned(ctx context.Context, c Caller) []string {
 	if c.Branch != "" {
 		return nil
 	}
-	p, _ := v.readPusher(ctx, c) // The push will say what it could not find.
+	p, _ := v.readPusher(ctx, c, nil) // The push will say what it could not find.
 	return refsOf(p.own.Tips)
 }
 
@@ -316,7 +350,7 @@ func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	if v.lacksAShard() { // The push may wait for that shard once for each line.
 		most = recentNames
 	}
-	p, _ := v.readPusher(ctx, c) // The push will say what it could not find.
+	p, _ := v.readPusher(ctx, c, nil) // The push will say what it could not find.
 	refs := append(p.latestNamed(), refsOf(p.own.Tips[:min(len(p.own.Tips), most)])...)
 	if v.isLarge(ctx, s, sizeTTL) {
 		return slices.Concat(withTwins(refs), branchesOf(p.served), []string{s.Trunk}, refsOf(v.awaitSmallPart(ctx, v.refreshForPush(s)).tips))

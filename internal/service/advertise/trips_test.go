@@ -194,3 +194,64 @@ func TestAPushReadsTrunkWhileItReadsItsOwnRefs(t *testing.T) {
 		w.wantTrips(1, "an advertisement", func() { w.wantPush(v, alice, "main") })
 	})
 }
+
+// withNotices has a caller's own refs take two trips, as they do once it has pushed. The first gives a draft with some refs.
+func (w *world) withNotices(v *Lister, draft ...string) {
+	v.readOwn = func(ctx context.Context, db *refdb.DB, req owners.Request) (owners.Listing, error) {
+		time.Sleep(trip)
+		own, err := w.readOwn(ctx, db, req)
+		req.Meanwhile(owners.Draft{Named: own.Named, Refs: slices.Clone(draft), Changing: len(draft)})
+		time.Sleep(trip)
+		return own, err
+	}
+}
+
+func TestNamedRefsAreReadBesideTheRecordsThatRowsLeaveInDoubt(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.distantGateway(trip, 0), w.user("alice")
+		w.name(v, alice, "refs/heads/others/1", "refs/heads/others/2")
+		plain, want := []string{branches, trunk, tags}, []string{"main", "others/1", "others/2"}
+		w.wantPush(v, alice, want...)
+		w.wantFetch(v, alice, plain, want...)
+
+		w.withNotices(v, "refs/heads/deleted")
+		w.wantTrips(2, "an advertisement", func() { w.wantPush(v, alice, want...) })
+		w.wantTrips(2, "a plain fetch", func() { w.wantFetch(v, alice, plain, want...) })
+
+		w.withNotices(v, "refs/heads/others/2") // It proves not to be hers.
+		w.wantTrips(3, "an advertisement after a wrong draft", func() { w.wantPush(v, alice, want...) })
+		w.wantTrips(3, "a plain fetch after a wrong draft", func() { w.wantFetch(v, alice, plain, want...) })
+	})
+}
+
+func TestAPlainFetchTakesAListedUpstreamFromItsRefresh(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		v, alice, plain := w.gateway(), w.user("alice"), []string{branches, trunk, tags}
+		w.forFetch(v, alice, plain...)
+		w.grow(1)
+		var listing FetchListing
+		got := w.costOf(func() { listing, _ = v.ForFetch(w.t.Context(), alice, append(plain, head), FetchHooks{}) })
+		if got != (cost{refreshes: 1}) || listing.Head.ID != w.commits[1] {
+			t.Errorf("it cost %+v, and HEAD is %v", got, listing.Head)
+		}
+	})
+}
+
+// slowSeal is a store whose seals take four trips to read.
+type slowSeal struct{ refstore.Store }
+
+func (s slowSeal) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if queries[0].Key.Kind == refstore.KindSeal {
+		time.Sleep(3 * trip)
+	}
+	return distantRefs{s.Store, trip}.Read(ctx, queries...)
+}
+
+func TestANameIsWrittenWhileTheSealIsRead(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gatewayOver(slowSeal{w.Refs}), w.user("alice")
+		v.names.DB = w.distantGateway(0, 2*trip).names.DB
+		w.wantFetch(v, alice, byName("others/1", tags), "others/1")
+		w.wantTrips(4, "a fetch", func() { w.wantFetch(v, alice, byName("others/2", tags), "others/2") })
+	})
+}
