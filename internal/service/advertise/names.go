@@ -25,6 +25,8 @@ const (
 	keptNames = 1000
 	// The others are forgotten once there are manyNames, so that it is seldom done.
 	manyNames, maxNames = 2 * keptNames, 4096
+	// Past manyNames, only one in namesPerAlarm new ones has its node see to that. A busy user name fetches through every node at once.
+	namesPerAlarm = 128
 	// maxInherited bounds those of the user name's other credentials in one listing (I7).
 	maxInherited = 16 * keptNames
 	// recentNames are shown to a push. They are all that a shared credential is listed.
@@ -184,7 +186,7 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 		return err
 	}
 	held, err := v.names.Remember(ctx, c.key(), refs, maxNames)
-	if held > manyNames {
+	if raisesAlarm(held, len(refs)) {
 		v.stateOfCaller(c).hasManyNames.Store(true)
 	}
 	if !errors.Is(err, refstore.ErrSetFull) {
@@ -200,6 +202,12 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 		_, err = v.names.Remember(ctx, c.key(), refs, 2*maxNames)
 	}
 	return err
+}
+
+// raisesAlarm reports whether a write that has left so many names is to have some forgotten. Writes that race can all miss their turn,
+// so near the bound every one does.
+func raisesAlarm(held, added int) bool {
+	return held > manyNames && ((held-manyNames-1)%namesPerAlarm < added || held > manyNames+keptNames)
 }
 
 // mostAtOnce is how many of some refs are sure to fit beside the names that are kept.
@@ -279,8 +287,9 @@ func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func
 		return "", func(bool) {}
 	}
 	var spare []owners.Name
-	if state.hasManyNames.Load() {
-		if spare, notice, _ = v.spareNames(ctx, c); notice != "" { // After a failure, the next fetch by name asks for this again.
+	forgets := state.hasManyNames.CompareAndSwap(true, false) // The caller's other fetches do not repeat this.
+	if forgets {
+		if spare, notice, _ = v.spareNames(ctx, c); notice != "" { // After a failure, a later fetch by name asks for this again.
 			notice += "\n"
 		}
 	}
@@ -293,10 +302,10 @@ func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func
 	}
 	return notice, func(sent bool) {
 		if !sent && notice != "" {
+			state.hasManyNames.CompareAndSwap(false, forgets)
 			return
 		}
 		state.notice.CompareAndSwap(pending, nil)
-		state.hasManyNames.Store(false)
 		_ = v.names.Forget(ctx, spare) // After a failure here or below, the caller is told again.
 		if tellsOfLoss {
 			_ = v.markAsTold(ctx, c, lost)

@@ -117,6 +117,28 @@ func TestNoNameIsForgottenInSilence(t *testing.T) {
 	})
 }
 
+func TestABusyUserNamesOldNamesAreForgottenByOneFetchOfOneNode(t *testing.T) {
+	inWorld(t, manyNames+20, func(w *world) {
+		ci, all := w.user("ci"), numbered("others", 0, manyNames+20)
+		w.fetchEach(w.gateway(), ci, all[:manyNames])
+		nodes := []*Lister{w.gateway(), w.gateway(), w.gateway()}
+		for i, name := range all[manyNames:] {
+			w.fetchEach(nodes[i%len(nodes)], ci, []string{name})
+		}
+		told := 0
+		for _, v := range slices.Repeat(nodes, 4) {
+			notice, done := v.Notice(w.t.Context(), ci)
+			defer done(true) // Their packs are all on the way at once.
+			if notice != "" {
+				told++
+			}
+		}
+		if told != 1 {
+			t.Errorf("%d fetches read all the names, to forget the oldest", told)
+		}
+	})
+}
+
 func TestAStrangersNamesDisplaceNoneOfACredentialsOwn(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice, stranger := w.gateway(), w.user("git"), w.shared("git")
