@@ -47,7 +47,7 @@ type Request struct {
 	Shared bool
 	// MayChange is set for a minted token that may change only the refs which match, if any. Past MaxOwn, only those are its own.
 	MayChange *[]cluster.Pattern
-	// ForPush does without the shards that are down.
+	// ForPush does without the shards that are down. Any other listing's reads are unhurried, since it also waits for a refresh.
 	ForPush bool
 	// Names, if it has a User, asks for the caller's names too. They come in the same calls as the rows.
 	Names NameQuery
@@ -84,7 +84,11 @@ func Shown(ctx context.Context, db *refdb.DB, req Request) (Listing, error) {
 	}
 	var ofNames []refstore.Result
 	rows, unread := req.readRows(ctx, db, req.mostNotices(), func(ctx context.Context, queries ...refstore.Query) []refstore.Result {
-		results := db.Store().Read(ctx, append(queries, names.queries...)...)
+		all := slices.Concat(queries, names.queries)
+		for i := range all {
+			all[i].Unhurried = !req.ForPush
+		}
+		results := db.Store().Read(ctx, all...)
 		ofNames = results[len(queries):]
 		return results
 	})
@@ -220,7 +224,7 @@ func (req Request) readRows(ctx context.Context, db *refdb.DB, notices int, firs
 // resolve reads the records of the refs that are in doubt, and lists each ref once.
 func (req Request) resolve(ctx context.Context, db *refdb.DB, k known) (Listing, error) {
 	listing, caller := Listing{Crowded: k.isCrowded}, labelOf(req.Caller)
-	for _, result := range readRefs(ctx, db, req.Repo, k.doubtful, refstore.Query{Partial: req.ForPush}) {
+	for _, result := range readRefs(ctx, db, req.Repo, k.doubtful, refstore.Query{Partial: req.ForPush, Unhurried: !req.ForPush}) {
 		if req.ForPush && isDown(ctx, result.Err) {
 			listing.Unread = append(listing.Unread, result.Key.Name)
 			continue

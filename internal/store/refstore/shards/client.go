@@ -129,7 +129,7 @@ type shard struct {
 
 func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{Shard: c.Shard(id), client: c, listCaches: map[refstore.Range]*listCache{}}
-	s.reads, s.attached, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.askForFetch), newReadBatcher(s.askByRelay)
+	s.reads, s.attached, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.ask), newReadBatcher(s.askByRelay)
 	s.merges = newMergeBatcher(s)
 	return s
 }

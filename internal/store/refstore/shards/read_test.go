@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
 func TestOnlyAStreamOfReadsRests(t *testing.T) {
@@ -39,4 +40,23 @@ func TestABatchAsksOnceForWhatManyCallersWant(t *testing.T) {
 	if asked, _ := combine(slices.Repeat([]*readPart{{queries: queries}}, 1000)); len(asked) != len(queries) {
 		t.Errorf("it asks for %d keys", len(asked))
 	}
+}
+
+func TestACallLeavesItsTermsToTheLeaderOnlyIfAllItsReadersCanWait(t *testing.T) {
+	inFleet(t, 3, func(t *testing.T, f *fleet) {
+		s := f.gateways[0].shardOf(f.key().Slot())
+		hurried, unhurried := []refstore.Query{{Key: f.key()}}, []refstore.Query{{Key: f.key(), Unhurried: true}}
+		for i, c := range []struct {
+			parts []*readPart
+			want  proto.Method
+		}{
+			{[]*readPart{{queries: unhurried}}, proto.MethodRead}, // The node is not yet busy.
+			{[]*readPart{{queries: unhurried}, {queries: unhurried}}, proto.MethodSharedRead},
+			{[]*readPart{{queries: unhurried}, {queries: hurried}}, proto.MethodRead},
+		} {
+			if queries, _ := combine(c.parts); len(queries) != 1 || s.methodFor(queries) != c.want {
+				t.Errorf("batch %d is not one query, by %s", i, c.want.Name)
+			}
+		}
+	})
 }

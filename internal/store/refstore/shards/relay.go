@@ -70,7 +70,7 @@ func (s *shard) pickRelays() (addrs []string) {
 
 // askByRelay is ask through a relay. A relay is most often late because the leader is busy, and that would be swamped if every gateway
 // then called it. So the shard is asked only if the relays are silent, or cannot reach it.
-func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
+func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) (proto.ReadReply, error) {
 	c, addrs := s.client, s.pickRelays()
 	if len(addrs) == 0 {
 		return s.ask(ctx, queries)
@@ -91,7 +91,7 @@ func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) ([]ref
 	})
 	switch {
 	case err == nil:
-		return s.results(queries, reply)
+		return reply, s.pair(queries, reply)
 	case isLate.Load(), ctx.Err() != nil:
 		return nil, errLate
 	}
@@ -109,21 +109,23 @@ func (c *Client) readByPeer(ctx context.Context, queries []refstore.Query) []ref
 	isSilent := func(n cluster.Node) bool { return !c.Calls.Alive(n.Addr) }
 	peers := slices.DeleteFunc(c.Catalog.State().Working(cluster.RoleGateway), isSilent)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	ask := func(ctx context.Context, try int) ([]refstore.Result, error) {
+	ask := func(ctx context.Context, try int) (proto.ReadReply, error) {
 		var reply proto.ReadReply
 		if err := c.callRelay(ctx, c.Calls.Call, peers[try].Addr, methodRelay, proto.EncodeQueries(queries), reply.Fields); err != nil {
 			return nil, err
 		}
-		return c.shardOf(queries[0].Key.Slot()).results(queries, reply)
-	}
-	if len(peers) > 0 {
-		if results, err := rpc.Hedge(ctx, &c.relayTiming, min(len(peers), peersTried), ask); err == nil {
-			return results
-		}
+		return reply, c.shardOf(queries[0].Key.Slot()).pair(queries, reply)
 	}
 	results := make([]refstore.Result, len(queries))
 	for i, q := range queries {
 		results[i].Key, results[i].Err = q.Key, errUnanswered
+	}
+	if len(peers) > 0 {
+		if reply, err := rpc.Hedge(ctx, &c.relayTiming, min(len(peers), peersTried), ask); err == nil {
+			for i := range reply {
+				results[i] = reply[i].Result
+			}
+		}
 	}
 	return results
 }

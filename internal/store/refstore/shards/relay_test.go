@@ -169,6 +169,25 @@ func TestWhileRepliesQueueAGatewayAsksForNoTerms(t *testing.T) {
 	}
 }
 
+func TestTheTermsOfAHotKeyAreAskedForBesideItHoweverRepliesQueue(t *testing.T) {
+	t.Parallel()
+	const rounds = 10
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 3)
+	f, client := r.NewFixture(), r.NewClient()
+	calls := countCalls(client)
+	r.Queueing.Store(int64(10 * time.Millisecond))
+	for round := range rounds {
+		want := f.Set(f.Key("x"), fmt.Sprint(round))
+		got := client.Read(t.Context(), refstore.Query{Key: want.Key, Hot: true, Unhurried: true})[0]
+		if got.Err != nil || got.Version != want.Version {
+			t.Fatalf("read %+v after writing %+v", got, want)
+		}
+	}
+	if asked := calls.of(proto.MethodTerms); asked < rounds/2 {
+		t.Errorf("it asked for terms only %d times", asked)
+	}
+}
+
 // callCounter counts the calls of one client, by method.
 type callCounter struct {
 	conn.Caller

@@ -68,7 +68,10 @@ func (s *Shard) Leader() string {
 func (s *Shard) Describe() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return fmt.Sprintf("shard%d/%s", s.ID, s.target)
+	if s.description == "" || s.described != s.target {
+		s.description, s.described = fmt.Sprintf("shard%d/%s", s.ID, s.target), s.target
+	}
+	return s.description
 }
 
 // UntilReplaced returns a context for a call to the member at addr. It ends once another is found to have taken over.

@@ -59,6 +59,8 @@ type Shard struct {
 	// target is the address of the member to call, if one is known to answer.
 	target      string
 	targetLeads bool
+	// description is Describe's, for as long as the target is described.
+	description, described string
 	// search is closed when the search for a target ends, and nil if there is none.
 	search   chan struct{}
 	searched time.Time
@@ -137,7 +139,7 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 // leavesTermsToLeader reports whether a call is to take a second trip, which the leader's callers all share, in place of a call for
 // terms of its own. A member of the shard has a term for nothing.
 func (s *Shard) leavesTermsToLeader(m proto.Method) bool {
-	return m.LeaderConfirms || s.Local() == nil && s.Pool.Crowded()
+	return m.LeaderConfirms || !m.CallerConfirms && s.Local() == nil && s.Pool.Crowded()
 }
 
 var errDeposed = fmt.Errorf("%w: it no longer leads", proto.ErrNotNow)

@@ -20,6 +20,8 @@ type Method struct {
 	Linearizable bool
 	// LeaderConfirms calls leave the barrier to the leader. That takes a trip more, but all its callers share that trip.
 	LeaderConfirms bool
+	// CallerConfirms calls never do, however crowded the cluster is.
+	CallerConfirms bool
 	// Poll is how long a healthy member may hold the call back.
 	Poll time.Duration
 	// Once calls are not repeated, so to abandon one is to make its outcome unknown.
@@ -32,6 +34,8 @@ type Method struct {
 var (
 	// MethodRead reads keys.
 	MethodRead = Method{Name: "refs.read", Linearizable: true, WhileRecovering: true}
+	// MethodHotRead is MethodRead for a call that very many requests share. To the shard they are the same.
+	MethodHotRead = Method{Name: MethodRead.Name, Linearizable: true, CallerConfirms: true}
 	// MethodSharedRead is MethodRead for a busy node whose readers can wait.
 	MethodSharedRead = Method{Name: "refs.shared_read", Linearizable: true, LeaderConfirms: true, Poll: 200 * time.Millisecond}
 	// MethodSwap applies a transaction.
