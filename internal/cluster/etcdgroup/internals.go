@@ -9,6 +9,7 @@ package etcdgroup
 //	internals_raft.go       Raft's messages, elections and terms
 //	internals_sideload.go   sideloads in entries and messages
 //	internals_store.go      reads that bypass etcd's request path
+//	internals_propose.go    transactions that bypass etcd's request path
 //	internals_apply.go      transactions that bypass etcd's applier
 //	internals_index.go      an index of keys in place of etcd's
 //	internals_digest.go     summing up a database in one sequential read

@@ -23,7 +23,7 @@ import (
 //
 // For each key that it writes, etcd decodes an entry into some thirty objects, traces them, and prepares answers and events that
 // no one reads. Every member does that, and it was twice the work of the write itself. So etcd is shown each committed entry with
-// its transaction sealed, as a field that it does not know. The applier here carries out a plain one (plain_txn.go), and
+// its transaction sealed, as a field that it does not know. The applier here carries out a PlainTxn, and
 // unseals any other for etcd's own. Both store the same bytes, so the members of a group need not agree on which to use.
 //
 // This assumes that no key has a lease or a watcher, that etcd names each entry to its indexer before it applies that, and that
@@ -51,7 +51,7 @@ func sealed(entries []*raftpb.Entry) []*raftpb.Entry {
 		txn, header := in.bytes, in.rest
 		if in.take(headerField, protowire.BytesType) && len(in.rest) == 0 {
 			data := append(make([]byte, 0, len(entry.Data)+protowire.SizeTag(sealedField)), header...)
-			data = protowire.AppendBytes(protowire.AppendTag(data, sealedField, protowire.BytesType), txn)
+			data = appendBytes(data, sealedField, txn)
 			entries[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: data}
 		}
 	}
@@ -65,7 +65,7 @@ type applier struct {
 	// hasRoom reports whether etcd would neither refuse nor alarm for a transaction of some length.
 	hasRoom func(bytes int) bool
 	// writes is memory for each decision's.
-	writes []write
+	writes []Op
 }
 
 // interceptApplier must be called after interceptDatabase, and before the server starts.
@@ -131,31 +131,31 @@ func (a *applier) applyPlain(txn []byte) *pb.TxnResponse {
 }
 
 // writeAll returns the revision after some writes. etcd makes the first change, and so takes that revision.
-func (b *checkedBackend) writeAll(tx mvcc.TxnWrite, writes []write) int64 {
+func (b *checkedBackend) writeAll(tx mvcc.TxnWrite, writes []Op) int64 {
 	for ; len(tx.Changes()) == 0; writes = writes[1:] {
 		switch {
 		case len(writes) == 0:
 			return tx.Rev()
-		case writes[0].deletes:
-			tx.DeleteRange(writes[0].key, nil)
+		case writes[0].Deletes:
+			tx.DeleteRange(writes[0].Key, nil)
 		default:
-			tx.Put(writes[0].key, writes[0].value, lease.NoLease)
+			tx.Put(writes[0].Key, writes[0].Value, lease.NoLease)
 		}
 	}
 	at, deletions := mvcc.Revision{Main: tx.Rev() + 1, Sub: 1}, 0
 	memory := make([]byte, 0, rowsBytes(writes))
 	for _, w := range writes {
 		s := keyState{revision: at.Main, number: at.Sub, deleted: true}
-		if !w.deletes {
-			s = b.index.put(w.key, at)
-		} else if b.index.Tombstone(w.key, at) == nil {
+		if !w.Deletes {
+			s = b.index.put(w.Key, at)
+		} else if b.index.Tombstone(w.Key, at) == nil {
 			deletions++
 		} else {
 			continue // It is absent.
 		}
 		place := s.appendPlace(memory)
 		change := appendChange(place[len(place):], w, s)
-		b.addChange(slices.Clip(place), w.key, change)
+		b.addChange(slices.Clip(place), w.Key, change)
 		memory = change[len(change)+trailerBytes : len(change)+trailerBytes]
 		at.Sub++
 	}
@@ -165,25 +165,25 @@ func (b *checkedBackend) writeAll(tx mvcc.TxnWrite, writes []write) int64 {
 }
 
 // rowsBytes is room for the places and rows of some writes. The database keeps them until its next commit.
-func rowsBytes(writes []write) (bytes int) {
+func rowsBytes(writes []Op) (bytes int) {
 	const maxFieldsBytes = 5 * (1 + 10)
 	for _, w := range writes {
-		bytes += placeBytes + maxFieldsBytes + len(w.key) + len(w.value) + trailerBytes
+		bytes += placeBytes + maxFieldsBytes + len(w.Key) + len(w.Value) + trailerBytes
 	}
 	return bytes
 }
 
 // appendChange encodes an mvccpb.KeyValue as etcd does.
-func appendChange(b []byte, w write, s keyState) []byte {
-	b = protowire.AppendBytes(protowire.AppendTag(b, keyField, protowire.BytesType), w.key)
+func appendChange(b []byte, w Op, s keyState) []byte {
+	b = appendBytes(b, keyField, w.Key)
 	if s.deleted {
 		return b
 	}
-	b = protowire.AppendVarint(protowire.AppendTag(b, createdField, protowire.VarintType), uint64(s.created))
-	b = protowire.AppendVarint(protowire.AppendTag(b, modifiedField, protowire.VarintType), uint64(s.revision))
-	b = protowire.AppendVarint(protowire.AppendTag(b, versionField, protowire.VarintType), uint64(s.version))
-	if len(w.value) > 0 {
-		b = protowire.AppendBytes(protowire.AppendTag(b, valueField, protowire.BytesType), w.value)
+	b = appendNumber(b, createdField, s.created)
+	b = appendNumber(b, modifiedField, s.revision)
+	b = appendNumber(b, versionField, s.version)
+	if len(w.Value) > 0 {
+		b = appendBytes(b, valueField, w.Value)
 	}
 	return b
 }

@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -208,5 +209,47 @@ func BenchmarkApply(b *testing.B) {
 				applyEntry(ours, entries[0])
 			}
 		})
+	}
+}
+
+// randomPlainTxn also returns the request that means the same.
+func randomPlainTxn(random *rand.Rand, depth int) (*PlainTxn, *pb.TxnRequest) {
+	text := func(least int) []byte { return bytes.Repeat([]byte{'x'}, least+random.IntN(1<<random.IntN(16))) }
+	plain, request := new(PlainTxn), new(pb.TxnRequest)
+	for range random.IntN(3) {
+		c := Condition{text(1), random.Int64N(1 << random.IntN(63))}
+		plain.If, request.Compare = append(plain.If, c), append(request.Compare, ifUnchanged(c.Key, c.Revision))
+	}
+	for range random.IntN(4) {
+		step := Op{Key: text(1), Value: text(0)}
+		op := putOp(&pb.PutRequest{Key: step.Key, Value: step.Value})
+		switch n := random.IntN(3); {
+		case n == 0:
+			step.Deletes, op.Request = true, &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: step.Key}}
+		case n == 1 && depth < 2:
+			var nested *pb.TxnRequest
+			step.Nested, nested = randomPlainTxn(random, depth+1)
+			op = nestedOp(nested)
+		}
+		plain.Then, request.Success = append(plain.Then, step), append(request.Success, op)
+	}
+	return plain, request
+}
+
+func TestAPlainTxnIsLoggedAsEtcdsOwnRequest(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 1000 {
+		plain, request := randomPlainTxn(random, 0)
+		id := 1 + random.Uint64()>>random.IntN(64)
+		entry := &raftpb.Entry{Data: encodeEntry(plain, []Sideload{{Name: "one"}, {Name: "two"}}, id)}
+		got, want := new(pb.InternalRaftRequest), &pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: id}, Txn: request}
+		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(entry.Data, got); err != nil || !proto.Equal(got, want) {
+			t.Fatalf("etcd reads another request: %v", err)
+		}
+		d := decision{modified: func([]byte) int64 { return 0 }}
+		_, isPlain := d.decide(plain.appendTo(nil), false)
+		if isSealed := sealed([]*raftpb.Entry{entry})[0] != entry; !isPlain || !isSealed || !slices.Equal(namesIn(entry), []string{"one", "two"}) {
+			t.Fatalf("it is plain: %v; it is sealed: %v; its sideloads are %q", isPlain, isSealed, namesIn(entry))
+		}
 	}
 }

@@ -2,7 +2,6 @@ package etcdgroup
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,7 +30,7 @@ func (e *engine) interceptLog(node raft.Node, store Sideloads, held *holds, gaps
 		node.Stop() // Or a leader would count its own log.
 		interrupt(why)
 	}}
-	*raftNodeOf(e.EtcdServer) = namingNode{node}
+	*raftNodeOf(e.EtcdServer) = node
 	log := storageOf(e.EtcdServer)
 	*log = &keptLog{Storage: *log, keeper: e.keeper, applied: e.AppliedIndex, ahead: zeroer{log: *hiddenField[*wal.WAL](*log, "w")}}
 }
@@ -63,28 +62,6 @@ func (l *keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
 		l.keeper.await(maxUnawaited)
 	}
 	return err
-}
-
-// namingNode names in each proposal the sideloads that its context has.
-type namingNode struct{ raft.Node }
-
-type sideloadsKey struct{}
-
-func withSideloads(ctx context.Context, sideloads []Sideload) context.Context {
-	return context.WithValue(ctx, sideloadsKey{}, sideloads)
-}
-
-// Propose implements raft.Node.
-func (n namingNode) Propose(ctx context.Context, data []byte) error {
-	sideloads, _ := ctx.Value(sideloadsKey{}).([]Sideload)
-	var names []byte
-	for _, blob := range sideloads {
-		names = protowire.AppendString(protowire.AppendTag(names, nameField, protowire.BytesType), blob.Name)
-	}
-	if names != nil {
-		data = append(names, data...)
-	}
-	return n.Node.Propose(ctx, data)
 }
 
 // leading returns the values of a field with which some data begins, and the rest.

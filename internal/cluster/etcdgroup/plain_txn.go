@@ -3,19 +3,109 @@ package etcdgroup
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"coppice.dev/coppice/internal/cluster/message"
 )
 
-// A transaction is plain if it has only conditions that one key was last written at some revision, and then only puts of one
-// key, deletions of one key, and plain transactions. All of a shard's are, but for those that move slots.
-//
-// A plain one can be decided where it lies, in the bytes of its log entry. See internals_apply.go for why.
+// A PlainTxn is a transaction of the only kind that a shard needs. It is logged as etcd's TxnRequest, but is encoded and decided
+// without any of those types, in the bytes of its entry. See internals_apply.go for why.
+type PlainTxn struct {
+	If   []Condition
+	Then []Op
+}
+
+// Condition requires that a key was last written at a revision, or with zero that it is absent. It does not see the writes of its
+// own entry.
+type Condition struct {
+	Key      []byte
+	Revision int64
+}
+
+// Op puts a value, or deletes a key, or is a nested transaction, which succeeds or fails alone.
+type Op struct {
+	Key, Value []byte
+	Deletes    bool
+	Nested     *PlainTxn
+}
+
+// Outcome is that of a PlainTxn.
+type Outcome struct{ reply *pb.TxnResponse }
+
+// Succeeded reports whether its conditions held.
+func (o Outcome) Succeeded() bool { return o.reply.GetSucceeded() }
+
+// NestedSucceeded is for a step of a transaction that has succeeded.
+func (o Outcome) NestedSucceeded(step int) bool {
+	return o.reply.Responses[step].GetResponseTxn().Succeeded
+}
+
+// Revision is that of its writes.
+func (o Outcome) Revision() int64 { return o.reply.Header.Revision }
 
 // The fields of a TxnRequest, of a RequestOp, and of a Compare.
 const (
 	compareField, successField                   = 1, 2
 	putField, deleteField, nestedField           = 2, 3, 4
 	targetField, comparedKeyField, revisionField = 2, 3, 6
+	writtenKeyField, writtenValueField           = 1, 2
 )
+
+// fieldBytes is the length of a field of so many bytes, whose number is small.
+func fieldBytes(bytes int) int { return 1 + protowire.SizeBytes(bytes) }
+
+func (t *PlainTxn) bytes() (bytes int) {
+	for _, c := range t.If {
+		bytes += fieldBytes(c.bytes())
+	}
+	for _, s := range t.Then {
+		_, request := s.request()
+		bytes += fieldBytes(fieldBytes(request))
+	}
+	return bytes
+}
+
+func (c Condition) bytes() int {
+	return 2 + fieldBytes(len(c.Key)) + 1 + protowire.SizeVarint(uint64(c.Revision))
+}
+
+// request returns the field of a RequestOp that the step fills, and the length of that.
+func (s Op) request() (_ protowire.Number, bytes int) {
+	switch {
+	case s.Nested != nil:
+		return nestedField, s.Nested.bytes()
+	case s.Deletes:
+		return deleteField, fieldBytes(len(s.Key))
+	}
+	return putField, fieldBytes(len(s.Key)) + fieldBytes(len(s.Value))
+}
+
+// appendTo appends the TxnRequest.
+func (t *PlainTxn) appendTo(b []byte) []byte {
+	for _, c := range t.If {
+		b = appendNumber(message.AppendHeader(b, compareField, c.bytes()), targetField, int64(pb.Compare_MOD))
+		b = appendNumber(appendBytes(b, comparedKeyField, c.Key), revisionField, c.Revision)
+	}
+	for _, s := range t.Then {
+		field, bytes := s.request()
+		switch b = message.AppendHeader(message.AppendHeader(b, successField, fieldBytes(bytes)), field, bytes); field {
+		case nestedField:
+			b = s.Nested.appendTo(b)
+		case deleteField:
+			b = appendBytes(b, writtenKeyField, s.Key)
+		default:
+			b = appendBytes(appendBytes(b, writtenKeyField, s.Key), writtenValueField, s.Value)
+		}
+	}
+	return b
+}
+
+func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
+	return append(message.AppendHeader(b, field, len(value)), value...)
+}
+
+func appendNumber(b []byte, field protowire.Number, value int64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), uint64(value))
+}
 
 // fields reads those of a protobuf message, without copying. Something is left in rest if the message is malformed.
 type fields struct {
@@ -57,17 +147,11 @@ func (f *fields) take(number protowire.Number, kind protowire.Type) bool {
 	return false
 }
 
-// write is a put or a deletion.
-type write struct {
-	key, value []byte
-	deletes    bool
-}
-
-// decision is what a plain transaction comes to. Its bytes are the transaction's.
+// decision is what a PlainTxn comes to. Its bytes are the transaction's.
 type decision struct {
-	// modified returns the revision that last wrote a key, or zero. As in etcd, no condition sees the transaction's own writes.
+	// modified returns the revision that last wrote a key, or zero.
 	modified func(key []byte) int64
-	writes   []write
+	writes   []Op
 	// answers has one for each step of the outermost transaction.
 	answers []*pb.ResponseOp
 }
@@ -81,7 +165,7 @@ var (
 	}
 )
 
-// decide reads a TxnRequest. Any field that is not expected makes that not plain, and so does any order but etcd's own.
+// decide reads a TxnRequest. Any field that is not expected makes that no PlainTxn, and so does any order but etcd's own.
 func (d *decision) decide(txn []byte, isNested bool) (succeeds, isPlain bool) {
 	in := fields{rest: txn}
 	for succeeds = true; in.take(compareField, protowire.BytesType); {
@@ -118,7 +202,6 @@ func parseCondition(compare []byte) (key []byte, revision int64, isPlain bool) {
 
 // step reads a RequestOp, and returns nil unless that is plain.
 func (d *decision) step(op []byte) *pb.ResponseOp {
-	const writtenKeyField, writtenValueField = 1, 2
 	in := fields{rest: op}
 	if !in.next() || in.kind != protowire.BytesType || len(in.rest) > 0 {
 		return nil
@@ -130,11 +213,11 @@ func (d *decision) step(op []byte) *pb.ResponseOp {
 		}
 	case putField, deleteField:
 		request.take(writtenKeyField, protowire.BytesType)
-		w := write{key: request.bytes, deletes: in.number == deleteField}
-		if !w.deletes && request.take(writtenValueField, protowire.BytesType) {
-			w.value = request.bytes
+		w := Op{Key: request.bytes, Deletes: in.number == deleteField}
+		if !w.Deletes && request.take(writtenValueField, protowire.BytesType) {
+			w.Value = request.bytes
 		}
-		if len(w.key) > 0 && len(request.rest) == 0 {
+		if len(w.Key) > 0 && len(request.rest) == 0 {
 			d.writes = append(d.writes, w)
 			return wrote
 		}

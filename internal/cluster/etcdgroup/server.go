@@ -39,8 +39,8 @@ var (
 )
 
 // Server is one run of a member's etcd server, from its rejoin to its stop, as the rest of Coppice may use it:
-// a replicated key-value store with revisions and transactions. Requests and replies are the protobuf types of
-// etcd's stable API, passed through without a copy. The methods that go beyond that API are in internals_*.go.
+// a replicated key-value store with revisions and transactions. Txn and Range take the protobuf types of
+// etcd's stable API. Commit and Read do less, and cost less. The methods that go beyond that API are in internals_*.go.
 //
 // A Server may stop at any time, and the member's next run has a new one.
 type Server struct {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -146,10 +145,11 @@ func (k *keeper) find(names []string) (found []Sideload, _ error) {
 	return found, nil
 }
 
-// TxnWith is Txn for an entry with sideloads. If this member turns out not to lead, the entry is lost.
-func (s *Server) TxnWith(ctx context.Context, txn *pb.TxnRequest, sideloads []Sideload) (*pb.TxnResponse, error) {
+// Commit puts a transaction through the log, and returns once this member has applied it. If it has sideloads, and this member
+// turns out not to lead, the entry is lost.
+func (s *Server) Commit(ctx context.Context, txn *PlainTxn, sideloads []Sideload) (Outcome, error) {
 	if len(sideloads) == 0 {
-		return s.Txn(ctx, txn)
+		return s.e.propose(ctx, txn, nil)
 	}
 	k := s.e.keeper
 	for i, blob := range sideloads {
@@ -157,7 +157,7 @@ func (s *Server) TxnWith(ctx context.Context, txn *pb.TxnRequest, sideloads []Si
 		k.proposed.Store(blob.Name, &sideloads[i].Data)
 	}
 	kept := k.keep(sideloads)
-	reply, err := s.Txn(withSideloads(ctx, sideloads), txn)
+	reply, err := s.e.propose(ctx, txn, sideloads)
 	last := s.e.node.lastIndex()
 	for _, blob := range sideloads {
 		k.holds.endProposal(blob.Name, last)
@@ -178,9 +178,9 @@ func (s *Server) TxnWith(ctx context.Context, txn *pb.TxnRequest, sideloads []Si
 
 // SameMembers returns a condition that fails unless the members have changed at most once since the transaction. Any quorum
 // then includes a quorum of the voters that InStep returns next. It relies on reconcile, which adopts a plan before each change.
-func (tx ReadTx) SameMembers() (*pb.Compare, error) {
+func (tx ReadTx) SameMembers() (Condition, error) {
 	adopted, err := tx.Modified([]byte(planKey), 0)
-	return &pb.Compare{Key: []byte(planKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: adopted}}, err
+	return Condition{[]byte(planKey), adopted}, err
 }
 
 // InStep returns the members' addresses, if this one leads, and all are voters that are sent each entry as it is proposed.

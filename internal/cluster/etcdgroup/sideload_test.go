@@ -25,8 +25,8 @@ func putWith(n *grouptest.Node, key string, patience time.Duration) error {
 	if server == nil {
 		return errors.New("not serving")
 	}
-	write := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}
-	_, err := server.TxnWith(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{write}}, []etcdgroup.Sideload{{Name: key, Data: []byte(blob)}})
+	write := &etcdgroup.PlainTxn{Then: []etcdgroup.Op{{Key: []byte(key)}}}
+	_, err := server.Commit(ctx, write, []etcdgroup.Sideload{{Name: key, Data: []byte(blob)}})
 	return err
 }
 
@@ -100,9 +100,9 @@ func TestAnEntryIsSentAgainWithoutASideloadThatHasBeenDeleted(t *testing.T) {
 	transport.CutPeer(follower)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	write := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("x")}}}
+	write := &etcdgroup.PlainTxn{Then: []etcdgroup.Op{{Key: []byte("x")}}}
 	sideloads := []etcdgroup.Sideload{{Name: "orphan", Data: []byte(blob)}, {Name: "x", Data: []byte(blob)}}
-	_, _ = server.TxnWith(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{write}}, sideloads)
+	_, _ = server.Commit(ctx, write, sideloads)
 	grouptest.Await(t, "the leader's copies", func() bool { return g.Copies("x", blob) > 0 })
 	g.Nodes[leader].Sideloads.Delete("orphan")
 	transport.MendPeer(follower)

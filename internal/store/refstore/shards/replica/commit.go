@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -33,7 +31,7 @@ const (
 // proposal is a swap that has passed its checks, and is on its way to the log.
 type proposal struct {
 	// txn checks that the keys are as those checks saw them, and writes.
-	txn        *pb.TxnRequest
+	txn        *etcdgroup.PlainTxn
 	sideload   refstore.Sideload
 	bytes      int
 	tableRev   int64
@@ -53,25 +51,18 @@ func (r *replica) commit(proposals []*proposal) {
 	if len(proposals) == 0 {
 		return
 	}
-	tableRev, ops := proposals[0].tableRev, make([]*pb.RequestOp, 0, 1+len(proposals))
+	tableRev, ops := proposals[0].tableRev, make([]etcdgroup.Op, 0, 1+len(proposals))
 	if signature := r.signature.Load(); signature != nil {
-		ops = append(ops, signature)
+		ops = append(ops, *signature)
 	}
 	first := len(ops)
-	// Most entries have one swap, which costs each member less as the entry itself. But etcd logs no transaction that only compares.
-	isNested := len(proposals) > 1 || len(proposals[0].txn.Success) == 0
 	for _, p := range proposals {
-		tableRev = min(tableRev, p.tableRev)
-		if isNested {
-			ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}})
-		} else {
-			conditions, ops = append(conditions, p.txn.Compare...), append(ops, p.txn.Success...)
-		}
+		tableRev, ops = min(tableRev, p.tableRev), append(ops, etcdgroup.Op{Nested: p.txn})
 	}
 	began := time.Now()
 	r.noteEntry(began)
-	done, err := r.propose(&pb.TxnRequest{Compare: append(conditions, unchanged(proto.TableKey, tableRev)), Success: ops}, sideloads...)
-	if first > 0 && done.GetSucceeded() {
+	done, err := r.propose(&etcdgroup.PlainTxn{If: append(conditions, unchanged(proto.TableKey, tableRev)), Then: ops}, sideloads...)
+	if first > 0 && done.Succeeded() {
 		r.signature.Store(nil)
 	}
 	commitSeconds.Observe(time.Since(began).Seconds())
@@ -84,10 +75,10 @@ func (r *replica) commit(proposals []*proposal) {
 			p.reply.Verdict = proto.Busy
 		case err != nil:
 			p.reply.Verdict = proto.Unknown
-		case !done.Succeeded, isNested && !done.Responses[first+i].GetResponseTxn().Succeeded:
+		case !done.Succeeded(), !done.NestedSucceeded(first + i):
 			p.reply.Verdict = proto.Overtaken
 		default:
-			p.reply = proto.SwapReply{Verdict: proto.Applied, Version: proto.VersionAt(p.generation, done.Header.Revision)}
+			p.reply = proto.SwapReply{Verdict: proto.Applied, Version: proto.VersionAt(p.generation, done.Revision())}
 		}
 		close(p.done)
 	}
@@ -95,14 +86,14 @@ func (r *replica) commit(proposals []*proposal) {
 
 // checkSideloads refuses the proposals whose sideloads the log would not bring to a quorum of their nodes. It returns the other proposals,
 // their sideloads, and the conditions on which that is so.
-func (r *replica) checkSideloads(proposals []*proposal) (rest []*proposal, sideloads []etcdgroup.Sideload, conditions []*pb.Compare) {
+func (r *replica) checkSideloads(proposals []*proposal) (rest []*proposal, sideloads []etcdgroup.Sideload, conditions []etcdgroup.Condition) {
 	if !slices.ContainsFunc(proposals, func(p *proposal) bool { return p.sideload.Data != nil }) {
 		return proposals, nil, nil
 	}
-	var sameMembers *pb.Compare
+	var sameMembers etcdgroup.Condition
 	var members []string
 	if r.withSnapshot(brief, 0, func(v snapshot) (err error) { sameMembers, err = v.txn.SameMembers(); return err }) == nil {
-		conditions, members = []*pb.Compare{sameMembers}, r.etcd.InStep()
+		conditions, members = []etcdgroup.Condition{sameMembers}, r.etcd.InStep()
 	}
 	state := r.pool.Catalog.State()
 	isStranger := func(id cluster.NodeID) bool { return !slices.Contains(members, state.Nodes[id].Addr) }
@@ -125,10 +116,10 @@ func (r *replica) checkSideloads(proposals []*proposal) (rest []*proposal, sidel
 }
 
 // propose puts a transaction through the log. After ErrNotNow or ErrBusy it is certainly not there.
-func (r *replica) propose(txn *pb.TxnRequest, sideloads ...etcdgroup.Sideload) (*pb.TxnResponse, error) {
+func (r *replica) propose(txn *etcdgroup.PlainTxn, sideloads ...etcdgroup.Sideload) (done etcdgroup.Outcome, err error) {
 	termCtx := r.termCtx.Load()
 	if termCtx == nil || (*termCtx).Err() != nil || r.etcd.LeaderID() == 0 {
-		return nil, fmt.Errorf("%w: it knows no leader", proto.ErrNotNow)
+		return done, fmt.Errorf("%w: it knows no leader", proto.ErrNotNow)
 	}
 	ctx, cancel := timeouts.WithStretched(context.Background(), timeouts.Commit)
 	defer cancel()
@@ -137,14 +128,14 @@ func (r *replica) propose(txn *pb.TxnRequest, sideloads ...etcdgroup.Sideload) (
 		cancel()
 	})
 	defer stop()
-	done, err := r.etcd.TxnWith(ctx, txn, sideloads)
+	done, err = r.etcd.Commit(ctx, txn, sideloads)
 	switch {
 	case errors.Is(err, etcdgroup.ErrDropped):
-		return nil, fmt.Errorf("%w: the leader is changing", proto.ErrNotNow)
+		return done, fmt.Errorf("%w: the leader is changing", proto.ErrNotNow)
 	case errors.Is(err, etcdgroup.ErrBusy):
-		return nil, refstore.ErrBusy
+		return done, refstore.ErrBusy
 	case err != nil:
-		return nil, fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
+		return done, fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
 	}
 	return done, nil
 }
@@ -162,27 +153,22 @@ func (r *replica) awaitInherited(ctx context.Context) {
 var errOvertaken = errors.New("another writer came first")
 
 // write applies ops if the conditions hold, and returns their revision.
-func (r *replica) write(conditions []*pb.Compare, ops ...*pb.RequestOp) (int64, error) {
-	done, err := r.propose(&pb.TxnRequest{Compare: conditions, Success: ops})
+func (r *replica) write(conditions []etcdgroup.Condition, ops ...etcdgroup.Op) (int64, error) {
+	done, err := r.propose(&etcdgroup.PlainTxn{If: conditions, Then: ops})
 	if err != nil {
 		return 0, err
 	}
-	if !done.Succeeded {
+	if !done.Succeeded() {
 		return 0, errOvertaken
 	}
-	return done.Header.Revision, nil
+	return done.Revision(), nil
 }
 
 // unchanged requires that a key was last written at rev, or with rev zero that it is absent.
-func unchanged(key []byte, rev int64) *pb.Compare {
-	return &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: rev}}
+func unchanged(key []byte, rev int64) etcdgroup.Condition {
+	return etcdgroup.Condition{Key: key, Revision: rev}
 }
 
-func put(key, value []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
-}
+func put(key, value []byte) etcdgroup.Op { return etcdgroup.Op{Key: key, Value: value} }
 
-func remove(key []byte) *pb.RequestOp {
-	request := &pb.DeleteRangeRequest{Key: key}
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
-}
+func remove(key []byte) etcdgroup.Op { return etcdgroup.Op{Key: key, Deletes: true} }

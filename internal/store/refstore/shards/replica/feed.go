@@ -7,9 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -56,7 +55,7 @@ func (v snapshot) cursor(consumer string) (c cursor, written int64, _ error) {
 	return c, written, in.Done()
 }
 
-func (c cursor) put(consumer string) *pb.RequestOp {
+func (c cursor) put(consumer string) etcdgroup.Op {
 	var w wire.Writer
 	w.Int(c.rev)
 	untold := ""
@@ -192,7 +191,7 @@ func (f *feeder) save() error {
 	if !f.unsaved && f.settled.rev < f.savedRev+idleRevisions {
 		return nil
 	}
-	written, err := f.write([]*pb.Compare{unchanged(proto.CursorKey(f.feed.Name), f.written)}, f.settled.put(f.feed.Name))
+	written, err := f.write([]etcdgroup.Condition{unchanged(proto.CursorKey(f.feed.Name), f.written)}, f.settled.put(f.feed.Name))
 	if errors.Is(err, errOvertaken) {
 		return f.withSnapshot(brief, 0, f.load)
 	}

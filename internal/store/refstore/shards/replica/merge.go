@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -46,7 +45,7 @@ func (r *replica) merge(ctx context.Context, call *mergeCall) error {
 		switch {
 		case p.err != nil || p.reply.Verdict == proto.Applied:
 			return p.err
-		case pastBarrier && len(p.txn.Success) == 0:
+		case pastBarrier && len(p.txn.Then) == 0:
 			return nil
 		case pastBarrier:
 			return fmt.Errorf("%w: its log did not take the write", proto.ErrNotNow)
@@ -65,7 +64,7 @@ func (r *replica) merge(ctx context.Context, call *mergeCall) error {
 var forMerges = new(proposal)
 
 func (r *replica) callForEntry() {
-	r.merges.callFor(func() bool { return r.commits.AddUnhurried(forMerges, r.mergeRest()) })
+	r.merges.callFor(func() bool { return r.enqueue(forMerges) })
 }
 
 // commitWithMerges commits some swaps, with the merges that are waiting if the entry has room.
@@ -86,7 +85,7 @@ func (r *replica) commitWithMerges(batch []*proposal) {
 		return
 	}
 	p := r.proposeMerges(calls)
-	if isWorthIt := len(swaps) > 0 || len(p.txn.GetSuccess()) > 0; isWorthIt && p.err == nil {
+	if p.err == nil && len(swaps)+len(p.txn.Then) > 0 { // A barrier costs less than an entry.
 		swaps = append(slices.Clip(swaps), p)
 	}
 	r.commit(swaps)
@@ -112,10 +111,10 @@ func (r *replica) proposeMerges(calls []*mergeCall) (p *proposal) {
 
 // planMerges sets the calls' replies, and returns the proposal on which they stand.
 func (v snapshot) planMerges(calls []*mergeCall, room ration) (_ *proposal, err error) {
-	p := &proposal{txn: new(pb.TxnRequest), tableRev: v.table.Rev, done: make(chan struct{})}
+	p := &proposal{txn: new(etcdgroup.PlainTxn), tableRev: v.table.Rev, done: make(chan struct{})}
 	get := func(key refstore.Key) []byte {
 		e, rev, failure := v.entry(key)
-		p.txn.Compare, err = append(p.txn.Compare, unchanged(proto.EncodeKey(key), rev)), cmp.Or(err, failure)
+		p.txn.If, err = append(p.txn.If, unchanged(proto.EncodeKey(key), rev)), cmp.Or(err, failure)
 		p.bytes += len(e.Value)
 		return e.Value
 	}
@@ -152,7 +151,7 @@ func (v snapshot) planMerges(calls []*mergeCall, room ration) (_ *proposal, err 
 		for i := range steps {
 			steps[i].Expect = ^refstore.Absent // Any that is to be deleted exists.
 		}
-		p.txn.Success = append(p.txn.Success, writes(refstore.Txn{Steps: steps}, v.table.Slots[set.Family.Slot()].Generation)...)
+		p.txn.Then = append(p.txn.Then, writes(refstore.Txn{Steps: steps}, v.table.Slots[set.Family.Slot()].Generation)...)
 	}
 	return p, err
 }

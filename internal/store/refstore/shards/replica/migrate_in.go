@@ -5,8 +5,7 @@ import (
 	"errors"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
@@ -34,8 +33,8 @@ func (r *replica) receive(ctx context.Context, t proto.Transfer) error {
 			}
 			e.slots[slot] = proto.SlotRow{State: proto.Arriving, Generation: generation, Peer: t.From}
 		}
-		e.conditions = []*pb.Compare{unchanged(proto.MigrationKey, 0)}
-		e.ops = []*pb.RequestOp{(&migration{Transfer: t, Phase: phaseClear}).put()}
+		e.conditions = []etcdgroup.Condition{unchanged(proto.MigrationKey, 0)}
+		e.ops = []etcdgroup.Op{(&migration{Transfer: t, Phase: phaseClear}).put()}
 		return nil
 	})
 	return err
@@ -90,7 +89,7 @@ func (r *replica) advanceMigration(ctx context.Context) (bool, error) {
 
 func (r *replica) clear(ctx context.Context, m *migration, source migrationSource) error {
 	slots := m.Set()
-	err := r.deleteSlots(ctx, &slots, func(ops []*pb.RequestOp) error { return r.record(m, ops...) })
+	err := r.deleteSlots(ctx, &slots, func(ops []etcdgroup.Op) error { return r.record(m, ops...) })
 	if err != nil {
 		return err
 	}
@@ -146,7 +145,7 @@ func (r *replica) flip(ctx context.Context, m *migration, source migrationSource
 	}
 	m.Phase = phaseRelease
 	err = r.conclude(ctx, m, func(e *tableEdit) {
-		e.ops = []*pb.RequestOp{put(proto.TaskKey, nil), m.put()}
+		e.ops = []etcdgroup.Op{put(proto.TaskKey, nil), m.put()}
 		for slot, generation := range m.Slots {
 			watermark := e.slots[slot].Watermark.Max(last.Table.Slots[slot].Watermark) // A recovery may have raised it since.
 			e.slots[slot] = proto.SlotRow{State: proto.Owned, Generation: generation + 1, Watermark: watermark}
@@ -167,7 +166,7 @@ func (r *replica) conclude(ctx context.Context, m *migration, edit func(*tableEd
 		if err == nil && rev != m.stored {
 			return errOvertaken
 		}
-		e.conditions = []*pb.Compare{unchanged(proto.MigrationKey, rev)}
+		e.conditions = []etcdgroup.Condition{unchanged(proto.MigrationKey, rev)}
 		edit(e)
 		return err
 	})
@@ -176,7 +175,7 @@ func (r *replica) conclude(ctx context.Context, m *migration, edit func(*tableEd
 
 // store writes copies of entries, with the versions that they had, and then the progress made.
 func (r *replica) store(m *migration, entries []refstore.Entry, progress func()) error {
-	var ops []*pb.RequestOp
+	var ops []etcdgroup.Op
 	size := 0
 	for _, e := range entries {
 		if size >= commitBytes || len(ops) == taskOps {
@@ -198,9 +197,9 @@ func (r *replica) store(m *migration, entries []refstore.Entry, progress func())
 }
 
 // record stores the migration, and applies ops with it.
-func (r *replica) record(m *migration, ops ...*pb.RequestOp) error {
-	ops = append([]*pb.RequestOp{put(proto.TaskKey, nil), m.put()}, ops...)
-	rev, err := r.write([]*pb.Compare{unchanged(proto.MigrationKey, m.stored)}, ops...)
+func (r *replica) record(m *migration, ops ...etcdgroup.Op) error {
+	ops = append([]etcdgroup.Op{put(proto.TaskKey, nil), m.put()}, ops...)
+	rev, err := r.write([]etcdgroup.Condition{unchanged(proto.MigrationKey, m.stored)}, ops...)
 	if err == nil {
 		m.stored = rev
 	}

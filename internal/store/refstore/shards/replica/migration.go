@@ -3,8 +3,7 @@ package replica
 import (
 	"encoding/json"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
@@ -57,7 +56,7 @@ func decodeMigration(stored []byte) (*migration, error) {
 	return m, json.Unmarshal(body, m)
 }
 
-func (m *migration) put() *pb.RequestOp {
+func (m *migration) put() etcdgroup.Op {
 	body, _ := json.Marshal(m) // numbers and bytes cannot fail to encode
 	return put(proto.MigrationKey, proto.AddChecksum(proto.MigrationKey, body))
 }

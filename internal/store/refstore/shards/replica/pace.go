@@ -11,14 +11,12 @@ import (
 // A log entry costs two fsyncs on each member and eight packets, however little it has. So a shard that is busy, or whose cluster
 // is short of cores, gathers its writes, and gets cheaper as it slows down. Any other writes at once. See journal/group-commit.md.
 //
-//	Until its entry leaves    A swap waits for                        A merge waits for
-//	-----------------------   -------------------------------------   ---------------------------------------
-//	in a busy shard           the entry before it to commit           that, and for a swap's entry, or a rest
-//	in a crowded cluster      that, and twice what replies queue      the same
+// While it gathers, a write waits for the entry before it to commit, and for a rest since that one left. The rest is longer in a
+// larger cluster, whose calls rest too, and while replies queue.
 const (
 	// A shard is busy once it has had burstEntries more than one for each entryEvery.
-	entryEvery, burstEntries = time.Second / 80, 8
-	// No write waits longer than minCommitGap for the entry before it, nor once there are plentyOfSwaps.
+	entryEvery, burstEntries = time.Second / 60, 8
+	// No write waits longer than minCommitGap, nor once there are plentyOfSwaps.
 	minCommitGap, plentyOfSwaps = 20 * time.Millisecond, 8
 )
 
@@ -49,18 +47,11 @@ func (r *replica) noteEntry(now time.Time) {
 	r.commits.SetMinGap(gap)
 }
 
-// mergeRest is how long after the last entry a merge may wait for the next.
-func (r *replica) mergeRest() time.Duration {
-	if !r.pace.gathers.Load() {
-		return 0
+// enqueue puts a proposal in the next entry, unless too many wait.
+func (r *replica) enqueue(p *proposal) bool {
+	var rest time.Duration
+	if r.pace.gathers.Load() && r.commits.Backlog() < plentyOfSwaps-1 {
+		rest = min(max(conn.Rest(len(r.pool.Catalog.State().Nodes)), 2*r.pool.Calls.Queueing()), minCommitGap)
 	}
-	return conn.Rest(len(r.pool.Catalog.State().Nodes))
-}
-
-// swapRest is mergeRest for a swap.
-func (r *replica) swapRest() time.Duration {
-	if !r.pool.Crowded() {
-		return 0
-	}
-	return min(2*r.pool.Calls.Queueing(), r.mergeRest())
+	return r.commits.AddUnhurried(p, rest)
 }

@@ -11,15 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/batch"
+	"github.com/maypok86/otter/v2"
 )
 
 // replica serves one shard from one run of its etcd member. A member that restarts or rejoins gets a new replica,
@@ -66,7 +64,7 @@ type replica struct {
 	paidAt    map[string]time.Time
 	grown     map[string]int64
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
-	signature atomic.Pointer[pb.RequestOp]
+	signature atomic.Pointer[etcdgroup.Op]
 
 	// scanning admits one page of a long scan at a time.
 	scanning chan struct{}
@@ -89,7 +87,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	}
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.limitBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
-	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
+	r.signature.Store(new(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64())))))
 	r.merges.taken = map[refstore.Set]bool{}
 	r.commits = batch.Batcher[*proposal]{
 		MaxInFlight: batch.PipelineDepth, Plenty: plentyOfSwaps,

@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -73,7 +72,7 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, refusedOnce boo
 	if p == nil {
 		return refusal, err
 	}
-	if !r.commits.AddUnhurried(p, r.swapRest()) { // The batch goes to commitWithMerges.
+	if !r.enqueue(p) { // The batch goes to commitWithMerges.
 		return proto.SwapReply{Verdict: proto.Busy}, nil
 	}
 	// The keys stay locked until the batch ends, whatever becomes of the caller.
@@ -108,14 +107,14 @@ func (v snapshot) plan(req refstore.Txn) (*proposal, proto.SwapReply, error) {
 	if slot.State != proto.Owned {
 		return nil, proto.SwapReply{Verdict: proto.Moved, Peer: slot.Peer}, nil
 	}
-	txn, current, conflicts := new(pb.TxnRequest), make([]refstore.Entry, len(req.Steps)), false
+	txn, current, conflicts := new(etcdgroup.PlainTxn), make([]refstore.Entry, len(req.Steps)), false
 	for i, step := range req.Steps {
 		e, rev, err := v.entry(step.Key)
 		if err != nil {
 			return nil, proto.SwapReply{}, err
 		}
 		current[i], conflicts = e, conflicts || !step.Meets(e)
-		txn.Compare = append(txn.Compare, unchanged(proto.EncodeKey(step.Key), rev))
+		txn.If = append(txn.If, unchanged(proto.EncodeKey(step.Key), rev))
 	}
 	switch {
 	case conflicts:
@@ -123,15 +122,15 @@ func (v snapshot) plan(req refstore.Txn) (*proposal, proto.SwapReply, error) {
 	case !slot.Watermark.Admits(req.Relies):
 		return nil, proto.SwapReply{Verdict: proto.Fenced, Watermark: slot.Watermark}, nil
 	}
-	txn.Success = writes(req, slot.Generation)
+	txn.Then = writes(req, slot.Generation)
 	p := &proposal{txn: txn, tableRev: v.table.Rev, generation: slot.Generation, done: make(chan struct{})}
 	p.sideload = req.Sideload
 	p.bytes = 2*req.Size() + stepBytes*len(req.Steps) + len(req.Sideload.Data)/sideloadedPerCommitByte
 	return p, proto.SwapReply{}, nil
 }
 
-func writes(txn refstore.Txn, generation uint32) []*pb.RequestOp {
-	var ops []*pb.RequestOp
+func writes(txn refstore.Txn, generation uint32) []etcdgroup.Op {
+	var ops []etcdgroup.Op
 	for _, step := range txn.Steps {
 		key := proto.EncodeKey(step.Key)
 		if step.Put != nil {

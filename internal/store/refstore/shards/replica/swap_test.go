@@ -10,9 +10,8 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
@@ -113,7 +112,7 @@ func TestAnEntryThatOutlivesItsTermIsAnswered(t *testing.T) {
 	applying.Lock()
 	outcome := make(chan error, 1)
 	go func() {
-		_, err := leader.propose(&pb.TxnRequest{Success: []*pb.RequestOp{remove([]byte("\x00nothing"))}})
+		_, err := leader.propose(&etcdgroup.PlainTxn{Then: []etcdgroup.Op{remove([]byte("\x00nothing"))}})
 		outcome <- err
 	}()
 	grouptest.Await(t, "the entry", func() bool { return leader.etcd.InternalsForTest().CommittedIndex() > committed })

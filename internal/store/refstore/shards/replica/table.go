@@ -5,9 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
@@ -25,11 +24,11 @@ func (r *replica) seed() error {
 			t.Slots[slot].State = proto.Owned
 		}
 	}
-	_, err := r.write([]*pb.Compare{unchanged(proto.TableKey, 0)}, putTable(&t))
+	_, err := r.write([]etcdgroup.Condition{unchanged(proto.TableKey, 0)}, putTable(&t))
 	return err
 }
 
-func putTable(t *proto.Table) *pb.RequestOp {
+func putTable(t *proto.Table) etcdgroup.Op {
 	return put(proto.TableKey, proto.AddChecksum(proto.TableKey, t.Encode()))
 }
 
@@ -37,8 +36,8 @@ func putTable(t *proto.Table) *pb.RequestOp {
 type tableEdit struct {
 	slots         [cluster.Slots]proto.SlotRow
 	recoveryEpoch uint64
-	conditions    []*pb.Compare
-	ops           []*pb.RequestOp
+	conditions    []etcdgroup.Condition
+	ops           []etcdgroup.Op
 }
 
 // dropMigration ends the shard's migration, if it has one. A migrator fails at its next write.

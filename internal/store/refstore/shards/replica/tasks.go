@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -104,13 +102,13 @@ func (r *replica) purge(ctx context.Context) error {
 		}
 		return nil
 	}
-	err := r.deleteSlots(ctx, &slots, func(ops []*pb.RequestOp) error {
+	err := r.deleteSlots(ctx, &slots, func(ops []etcdgroup.Op) error {
 		for {
 			var now *proto.Table
 			if err := r.withSnapshot(brief, 0, func(v snapshot) error { now = v.table; return stillStale(now) }); err != nil {
 				return err
 			}
-			_, err := r.write([]*pb.Compare{unchanged(proto.TableKey, now.Rev)}, slices.Insert(ops, 0, put(proto.TaskKey, nil))...)
+			_, err := r.write([]etcdgroup.Condition{unchanged(proto.TableKey, now.Rev)}, slices.Insert(ops, 0, put(proto.TaskKey, nil))...)
 			if !errors.Is(err, errOvertaken) {
 				return err
 			}
@@ -132,9 +130,9 @@ func (r *replica) purge(ctx context.Context) error {
 
 // deleteSlots deletes every entry of some slots, which nobody is writing to. It passes the deletions to write, a
 // few at a time.
-func (r *replica) deleteSlots(ctx context.Context, slots *cluster.SlotSet, write func([]*pb.RequestOp) error) error {
+func (r *replica) deleteSlots(ctx context.Context, slots *cluster.SlotSet, write func([]etcdgroup.Op) error) error {
 	return r.walkKeys(ctx, func(keys []etcdgroup.KeyValue) error {
-		var ops []*pb.RequestOp
+		var ops []etcdgroup.Op
 		for _, found := range keys {
 			if key, ok := proto.DecodeKey(found.Key); ok && slots.Has(key.Slot()) {
 				ops = append(ops, remove(found.Key))

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -217,7 +215,7 @@ func (r *replica) fragmented() bool {
 func (r *replica) defragment(lockRev int64) error {
 	holder := strconv.AppendUint(nil, r.etcd.ID(), 16)
 	take := put(proto.DefragKey, proto.AddChecksum(proto.DefragKey, holder))
-	_, err := r.write([]*pb.Compare{unchanged(proto.DefragKey, lockRev)}, take)
+	_, err := r.write([]etcdgroup.Condition{unchanged(proto.DefragKey, lockRev)}, take)
 	if errors.Is(err, errOvertaken) {
 		return nil
 	} else if err != nil {
