@@ -253,3 +253,26 @@ func TestAPlainTxnIsLoggedAsEtcdsOwnRequest(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkCompaction drops nine changes in ten, as a busy shard does, and counts the CPU for each.
+func BenchmarkCompaction(b *testing.B) {
+	const keys, changes, perEntry = 30_000, 300_000, 30
+	ours, _ := newAppliers(b)
+	ours.store.pace.usual = 0
+	for b.Loop() {
+		b.StopTimer()
+		for range changes / perEntry {
+			txn := new(PlainTxn)
+			for range perEntry {
+				txn.Then = append(txn.Then, Op{Key: fmt.Appendf(nil, "kv%x.0\x00someone", rand.Uint64N(keys)*0x9e3779b97f4a7c15), Value: make([]byte, 300)})
+			}
+			ours.applyPlain(txn.appendTo(nil))
+		}
+		b.StartTimer()
+		done, err := ours.store.Compact(untraced, ours.store.Rev())
+		if <-done; err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*changes), "ns/change")
+}

@@ -23,7 +23,10 @@ import (
 //
 // This assumes that bbolt writes every page by writeAt, that etcd calls UnsafeSave before each commit and under its lock, and
 // that it writes a snapshot's file before it touches the log.
-var writeAtOf = field[bolt.DB, func([]byte, int64) (int, error)]("ops", "writeAt")
+var writeAtOf, boltLoggerOf = field[bolt.DB, func([]byte, int64) (int, error)]("ops", "writeAt"), field[bolt.DB, bolt.Logger]("logger")
+
+// boltOf takes a BatchTx that is locked.
+func boltOf(tx backend.UnsafeReadWriter) *bolt.DB { return (*hiddenField[*bolt.Tx](tx, "tx")).DB() }
 
 // interceptWrites must be called after interceptLog, and before the server starts.
 func (e *engine) interceptWrites() {
@@ -31,6 +34,7 @@ func (e *engine) interceptWrites() {
 	committing.Lock()
 	defer committing.Unlock()
 	*indexerOf(e.EtcdServer) = &patientCommits{ConsistentIndexer: *indexerOf(e.EtcdServer), waiting: e.silenceForRoom}
+	*boltLoggerOf(boltOf(committing)) = nil // Each write would make two lines for it to drop. Its errors reach etcd too.
 	*storageOf(e.EtcdServer) = patientSnapshots{*storageOf(e.EtcdServer), e.silenceForRoom}
 }
 
@@ -47,7 +51,7 @@ type patientCommits struct {
 
 func (c *patientCommits) UnsafeSave(tx backend.UnsafeReadWriter) {
 	c.ConsistentIndexer.UnsafeSave(tx)
-	db := (*hiddenField[*bolt.Tx](tx, "tx")).DB()
+	db := boltOf(tx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if db == c.last {

@@ -42,13 +42,13 @@ type keyState struct {
 
 // appendName appends the part of a row that its key decides.
 func appendName(row, key []byte) []byte {
-	for {
-		before, after, found := bytes.Cut(key, escapedZero[:1])
-		if row = append(row, before...); !found {
-			return append(row, endOfKey...)
+	start := 0
+	for i, b := range key {
+		if b == 0 {
+			row, start = append(append(row, key[start:i]...), 0, 0xff), i+1
 		}
-		row, key = append(row, escapedZero...), after
 	}
+	return append(append(row, key[start:]...), 0, 0)
 }
 
 func keyOf(name []byte) []byte {
@@ -59,14 +59,17 @@ func appendRevision(name []byte, revision int64) []byte {
 	return binary.BigEndian.AppendUint64(name, ^uint64(revision))
 }
 
-func parseRow(row []byte) (name []byte, s keyState) {
+func parseRow(row []byte) (name []byte, _ keyState) {
 	at := bytes.Index(row, endOfKey) + len(endOfKey)
-	s.revision, s.number = int64(^binary.BigEndian.Uint64(row[at:])), int64(^binary.BigEndian.Uint32(row[at+8:]))
-	rest := row[at+12:]
+	return row[:at], parseState(row[at:])
+}
+
+// parseState takes what follows a row's name.
+func parseState(b []byte) keyState {
+	rest := b[12:]
 	created, n := binary.Varint(rest)
 	version, _ := binary.Varint(rest[n:])
-	s.deleted, s.created, s.version = len(rest) == 0, created, version
-	return row[:at], s
+	return keyState{int64(^binary.BigEndian.Uint64(b)), int64(^binary.BigEndian.Uint32(b[8:])), len(rest) == 0, created, version}
 }
 
 func appendRow(row, key []byte, s keyState) []byte {
@@ -91,7 +94,7 @@ func (x *keyIndex) find(key []byte, revision int64) (keyState, bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for row := range x.rows.From(appendRevision(name, revision), name) {
-		_, s := parseRow(row)
+		s := parseState(row[len(name):])
 		return s, !s.deleted
 	}
 	return keyState{}, false

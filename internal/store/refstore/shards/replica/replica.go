@@ -39,7 +39,8 @@ type replica struct {
 	open    bool
 
 	// table is the latest that any snapshot has decoded.
-	table atomic.Pointer[proto.Table]
+	table     atomic.Pointer[proto.Table]
+	lastTable atomic.Pointer[datedTable]
 	// seenRev is the revision of a recent snapshot.
 	seenRev atomic.Int64
 	// stuckLocalReads counts the local reads that timed out and still wait for a snapshot.

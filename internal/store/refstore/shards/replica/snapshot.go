@@ -41,7 +41,12 @@ func (r *replica) withSnapshot(mode etcdgroup.ReadMode, rev int64, see func(snap
 		v.rev = v.txn.Revision()
 	}
 	var err error
-	if v.table, err = r.tableAt(v); err != nil {
+	if rev == 0 {
+		v.table, err = r.latestTable(v)
+	} else {
+		v.table, err = r.tableAt(v)
+	}
+	if err != nil {
 		return err
 	}
 	r.seenRev.Store(v.txn.Revision())
@@ -54,6 +59,24 @@ func (r *replica) withFreshSnapshot(ctx context.Context, mode etcdgroup.ReadMode
 		return err
 	}
 	return r.withSnapshot(mode, 0, see)
+}
+
+// datedTable is the table as of a revision.
+type datedTable struct {
+	rev   int64
+	table *proto.Table
+}
+
+// latestTable is tableAt for a snapshot of the present. Most of those have the revision of the one before.
+func (r *replica) latestTable(v snapshot) (*proto.Table, error) {
+	if last := r.lastTable.Load(); last != nil && last.rev == v.rev {
+		return last.table, nil
+	}
+	t, err := r.tableAt(v)
+	if err == nil {
+		r.lastTable.Store(&datedTable{v.rev, t})
+	}
+	return t, err
 }
 
 func (r *replica) tableAt(v snapshot) (*proto.Table, error) {
