@@ -12,7 +12,6 @@ With no agreement, a ref that was made here and is ahead passes for new work. Th
 
 **Fix.** Agreements and notes lie under 0.5's place again, which depends on the address alone. The mirror's user name keeps the finer place, or a mirror of `app.git` would delete what a mirror of `app` had brought.
 
-**Cost.** Like places share their agreements, as in 0.5. So while `app.git` exists, a mirror of `app` forces and deletes no ref that was last moved under the name of `app.git`, unless `--as` gives that name.
-A mirror of one SSH user's home still takes over the refs that 0.5 mirrored from the same path in another's.
+**Cost.** Like places share their agreements, as in 0.5. That let [one take over another's refs](mirror-takes-over-another-homes-refs.md).
 
 **Tests.** `mirror-beside-a-copy.txtar`, `TestAgreementsLieWhereEarlierReleasesPutThem`.

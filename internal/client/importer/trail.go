@@ -32,6 +32,8 @@ type Trail struct {
 	Start api.LogEntry
 	// Whole says that the log has every update since such a one, or since the branch was made.
 	Whole bool
+	// FromAgreed says that it has every update since the branch left the agreed tip.
+	FromAgreed bool
 }
 
 // TrailOf reads a branch's record and log. Agreed, unless it is zero, is a tip that both sides have had.
@@ -48,6 +50,7 @@ func TrailOf(record api.Ref, log api.Log, agreed object.ID, isAMove func(pusher 
 	t.Whole = spansNoLoss && leads(since, t.Start.New, record.ID)
 	if sinceThen, isFound := sinceTip(since, agreed, record.ID); isFound {
 		since, t.Start = sinceThen, api.LogEntry{}
+		t.FromAgreed = leads(since, agreed, record.ID)
 	}
 	for _, e := range since {
 		if e.Forced || e.New.IsZero() {

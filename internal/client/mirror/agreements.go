@@ -27,6 +27,27 @@ func (r *round) agreements(kind string) string {
 	return agreementsPath + remote{place: r.remote.rough}.user(kind)
 }
 
+// sightings are like agreements, but go by the exact place. Only they show that this server has had a tip, if like places share
+// the agreements. They are kept for no other place.
+func (r *round) sightings() string { return agreementsPath + r.remote.user("seen") }
+
+// hasSeen reports whether this very server is known to have had the tip that a ref has here.
+func (r *round) hasSeen(ref string) bool {
+	seen := r.agreed[ref]
+	if r.remote.sharesAgreements() {
+		seen = r.sighted[ref]
+	}
+	return seen.ID == r.here[ref] && !seen.InDoubt
+}
+
+func (r *round) noteSightings(ctx context.Context) error {
+	if !r.remote.sharesAgreements() {
+		return nil
+	}
+	_, err := r.swapAll(ctx, r.sightings(), r.sighted, r.foundEqual(r.sighted), false)
+	return err
+}
+
 // readAgreements must come before the listings. Beside a newer agreement, which a rival mirror may make, an old tip would pass for a move.
 func (r *round) readAgreements(ctx context.Context) error {
 	agreed, page, err := r.readAll(ctx, r.agreements(defaultUser))
@@ -35,6 +56,11 @@ func (r *round) readAgreements(ctx context.Context) error {
 	}
 	r.agreed, r.recovered = agreed, page.Recovered
 	r.predatesNotes = page.PredatesFormat4
+	if r.remote.sharesAgreements() {
+		if r.sighted, _, err = r.readAll(ctx, r.sightings()); err != nil {
+			return err
+		}
+	}
 	r.skipped, err = r.readSkipped(ctx)
 	return err
 }
@@ -60,14 +86,14 @@ func (r *round) readAll(ctx context.Context, agreements string) (map[string]api.
 }
 
 // foundEqual returns the refs that were listed alike by both sides, and that have no sure agreement on that tip.
-func (r *round) foundEqual() (equal []api.Update) {
+func (r *round) foundEqual(agreed map[string]api.Agreement) (equal []api.Update) {
 	for ref, tip := range r.there {
-		isAgreed := r.agreed[ref].ID == tip && !r.agreed[ref].InDoubt
+		isAgreed := agreed[ref].ID == tip && !agreed[ref].InDoubt
 		if r.here[ref] == tip && !isAgreed {
 			equal = append(equal, api.Update{Ref: ref, New: tip})
 		}
 	}
-	for ref := range r.agreed {
+	for ref := range agreed {
 		if r.here[ref].IsZero() && r.there[ref].IsZero() {
 			equal = append(equal, api.Update{Ref: ref})
 		}
@@ -83,13 +109,19 @@ func (r *round) agree(ctx context.Context, updates []api.Update) error {
 
 // swapAgreements returns the refs whose agreements it did not change: a rival mirror came first, or they are outside the token's grant.
 func (r *round) swapAgreements(ctx context.Context, updates []api.Update, sending bool) (refused []string, _ error) {
+	return r.swapAll(ctx, r.agreements(defaultUser), r.agreed, updates, sending)
+}
+
+func (r *round) swapAll(
+	ctx context.Context, path string, listed map[string]api.Agreement, updates []api.Update, sending bool,
+) (refused []string, _ error) {
 	var mu sync.Mutex
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(ReadsAtOnce)
 	for _, u := range updates {
 		writes.Go(func() error {
-			swap := api.AgreementSwap{Swap: api.Swap{Old: r.agreed[u.Ref].ID, New: u.New}, Recovered: r.recovered, Sending: sending}
-			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(defaultUser), u.Ref), swap, &api.Update{})
+			swap := api.AgreementSwap{Swap: api.Swap{Old: listed[u.Ref].ID, New: u.New}, Recovered: r.recovered, Sending: sending}
+			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, path, u.Ref), swap, &api.Update{})
 			if !isRefusal(err) {
 				return err
 			}

@@ -32,7 +32,7 @@ type facts struct {
 	rewound bool
 	// revives says that the tip there has commits that someone here has wound the branch back from.
 	revives bool
-	// untraceable says that this is not known: what they dropped is gone, or the ref has neither an agreement nor a whole log.
+	// untraceable says that this is not known: what they dropped is gone, or the log lacks some moves since the last agreement.
 	untraceable bool
 	// replacedHere says that someone here has replaced or deleted the very tip that is there.
 	replacedHere bool
@@ -54,9 +54,9 @@ const (
 	// These hold a ref that lacks nothing of the other server's.
 	movedHere     verdict = "it was pushed to here, and the other server does not have that"
 	deletedThere  verdict = "the other server has deleted it, but it was pushed to here"
-	importedAhead verdict = "it was imported with work that the other server lacks, or has dropped"
+	importedAhead verdict = "it was imported or mirrored with work that the other server lacks, or has dropped"
 	// These hold a ref that is behind.
-	importedAside verdict = "it was imported with work that the other server lacks, or has dropped; push the tip that you want to both"
+	importedAside verdict = "it was imported or mirrored with work that the other server lacks, or has dropped; push the tip that you want to both"
 	untraced      verdict = "nothing is left to show whether one side has dropped the other's commits; push the tip that you want to both"
 	diverged      verdict = "it was pushed to here and has moved there too; merge the two, and push the result to the other server"
 	overtaken     verdict = "it has just been deleted here, or moved by another mirror"

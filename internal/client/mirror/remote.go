@@ -99,12 +99,11 @@ func besideNamesake(path string) string {
 	if absent != nil || namesakeAbsent != nil {
 		return ""
 	}
-	return namesakeMark
+	return "/.git"
 }
 
-const namesakeMark = "/.git"
-
-func (r remote) hasNamesake() bool { return r.place == r.rough+namesakeMark }
+// sharesAgreements reports whether another place may have the same rough one.
+func (r remote) sharesAgreements() bool { return r.place != r.rough }
 
 // user is the name under which a command pushes the remote's refs here. It tells them from those of any other server.
 func (r remote) user(command string) string {

@@ -28,6 +28,8 @@ type round struct {
 	// agreed has the agreements as they were before the listings, and recovered is the epoch of the last recovery then.
 	agreed    map[string]api.Agreement
 	recovered cluster.Epoch
+	// sighted has the sightings, if the agreements are shared.
+	sighted map[string]api.Agreement
 	// skipped has the notes that rounds with SkipLFS have left.
 	skipped map[string]api.Agreement
 	// predatesNotes says that the repository may have undecided files (undecided.go).
@@ -74,6 +76,9 @@ func (r *round) run(ctx context.Context) error {
 		return err
 	}
 	if err := r.noteSkipped(ctx, slices.Concat(in, out)); err != nil {
+		return err
+	}
+	if err := r.noteSightings(ctx); err != nil {
 		return err
 	}
 	if err := r.agreeOnEqual(ctx, found); err != nil {

@@ -39,7 +39,7 @@ func (r *round) settledByAgreement(ref string, tip object.ID) object.ID {
 
 // agreeOnEqual records the refs that someone else has made equal, once their tips are settled.
 func (r *round) agreeOnEqual(ctx context.Context, found []*difference) error {
-	equal := r.foundEqual()
+	equal := r.foundEqual(r.agreed)
 	if r.SkipLFS {
 		return r.agree(ctx, equal)
 	}

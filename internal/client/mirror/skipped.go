@@ -50,7 +50,7 @@ func (r *round) noteSkipped(ctx context.Context, updates []protocol.Update) erro
 	if !r.SkipLFS {
 		return nil
 	}
-	for _, u := range r.foundEqual() {
+	for _, u := range r.foundEqual(r.agreed) {
 		updates = append(updates, protocol.Update{Ref: u.Ref, New: u.New})
 	}
 	updates = slices.DeleteFunc(updates, isDeletion)

@@ -24,6 +24,8 @@ type difference struct {
 	ref                 string
 	here, there, agreed object.ID
 	trail               importer.Trail
+	// unlogged says that it has moved here since its agreement, and that the log does not tell how. It may have dropped anything.
+	unlogged bool
 	facts
 }
 
@@ -102,9 +104,7 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 	isImported := byAnImport.MatchString(record.Creator)
 	d.followed = r.isOwn(record.Creator) || d.existsThere && (d.isTrunk || isImported)
 	d.madeHere = record.Creator != "" && !r.isOwn(record.Creator) && !isImported
-	mayBeTheNamesakes := r.remote.hasNamesake() && !r.isOwnImport(record.Pusher) // The two folders share their agreements.
-	isAgreed := d.stillHere && !d.inDoubt && !mayBeTheNamesakes
-	d.unconfirmed = d.mirrored && !d.madeHere && !isAgreed && !r.isNamed(record.Pusher)
+	d.unconfirmed = d.mirrored && !d.madeHere && !r.hasSeen(d.ref) && !r.isNamed(record.Pusher)
 	switch {
 	case d.mirrored:
 	case d.existsThere:
@@ -143,6 +143,8 @@ func (r *round) readLog(ctx context.Context, d *difference, record api.Ref) erro
 			return r.isOwn(pusher) || importer.IsAMove(pusher) || pusher == expiry
 		})
 		d.untraceable = d.agreed.IsZero() && !d.trail.Whole
+		hasRested := d.stillHere && !record.Time.After(r.agreed[d.ref].Time)
+		d.unlogged = !hasRested && !d.trail.Whole && !d.trail.FromAgreed
 	}
 	for i, e := range log.Entries {
 		if r.isOwn(e.Pusher) || e.Pusher == expiry {
@@ -246,6 +248,7 @@ func (r *round) findRewinds(ctx context.Context, history *importer.History, d *d
 	if d.thereDescends = history.Reaches(ctx, d.there, d.here); !d.thereDescends {
 		return nil
 	}
+	d.untraceable = d.untraceable || d.unlogged
 	if d.rewound = wentBack(d.agreed, d.here, d.there); decide(d.facts) != bringIn {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -29,6 +30,8 @@ type Agreement struct {
 	// InDoubt says that the sides may have had another tip since. A mirror has begun to send one, or the cluster has been
 	// recovered, or neither the caller nor an administrator has vouched for this one.
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// Time is when it was last written. A ref whose own time is later has moved since, even if it has come back.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // Agreements is a page of them in name order.
@@ -147,7 +150,7 @@ func (s *server) listAgreements(ctx context.Context, r request) (Agreements, err
 		}
 		stored := agreementIn(note.Body)
 		ref := strings.TrimPrefix(note.Key.Name, prefix)
-		page.Agreements = append(page.Agreements, Agreement{ref, stored.Tip, stored.isInDoubt(r.witness(), page.Recovered)})
+		page.Agreements = append(page.Agreements, Agreement{ref, stored.Tip, stored.isInDoubt(r.witness(), page.Recovered), note.Time})
 	}
 	return page, nil
 }

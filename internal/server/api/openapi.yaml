@@ -1326,6 +1326,7 @@ components:
         ref: { type: string }
         id: { $ref: "#/components/schemas/ID" }
         in_doubt: { type: boolean }
+        time: { type: string, format: date-time, description: When it was last written }
     Agreements:
       type: object
       required: [agreements, recovered]
