@@ -19,3 +19,7 @@ and then fails the whole backup. A wrong verdict would cost no data, since a par
 A ref that fails twice is therefore saved with just what it borrows, and the longest sound prefix is found by bisection.
 
 **Left.** A lost pack of the ref log still fails a backup, until `coppice mend` puts it back or gives it up.
+
+
+**A wrong guess.** We feared that a backup of a restored partial one, which leaves out nothing, would let a prune take the last sound copy. On the real program three rounds of backup and prune kept it:
+a copy's backups stand in only for the one that it was restored from. So that earlier backup stays until someone deletes it. `TestBackupsOfARestoredPartialOneNeverDisplaceTheLastSoundCopy` keeps that so.

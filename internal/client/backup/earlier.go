@@ -75,7 +75,7 @@ func (b *run) tolerate(err error) error {
 
 func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]int64) error {
 	s, err := open(ctx, b.Store, dir, id)
-	if err != nil || len(s.Parts) == 0 {
+	if err != nil || len(s.Parts) == 0 || s.isCutShort {
 		return err
 	}
 	b.earlier.opened++

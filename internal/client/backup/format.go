@@ -77,6 +77,8 @@ type manifest struct {
 	// Checkpoint is the number under which the repository was asked to remember it. It is zero if release 0.3 wrote it, which
 	// may have kept slices of a future that was undone.
 	Checkpoint int `json:"checkpoint,omitempty"`
+	// isCutShort says that its entries have only the start of each id (widen.go).
+	isCutShort bool
 }
 
 // rememberedBy reports whether a repository vouches that nothing has been undone of what was read for the manifest.
@@ -233,9 +235,7 @@ func readManifest(ctx context.Context, store Store, name string) (m manifest, _ 
 	if err := json.Unmarshal(stored.Manifest, &m); err != nil {
 		return m, err
 	}
-	if isCutShort := stored.Format < rulesFormat && decodeSettings(m.Settings).ObjectFormat != object.SHA1; isCutShort && m.Refs > 0 {
-		return m, &DamageError{name, "was written by the program of 0.4 or earlier, which cut each SHA-256 id short, and cannot be restored"}
-	}
+	m.isCutShort = stored.Format < rulesFormat && decodeSettings(m.Settings).ObjectFormat != object.SHA1
 	return m, nil
 }
 
@@ -281,6 +281,8 @@ type snapshot struct {
 	manifest
 	store Store
 	files map[string]file
+	// wholeIDs is filled when it is first needed, if the ids were cut short.
+	wholeIDs map[object.ID]object.ID
 }
 
 func open(ctx context.Context, store Store, dir, id string) (*snapshot, error) {
@@ -289,7 +291,7 @@ func open(ctx context.Context, store Store, dir, id string) (*snapshot, error) {
 		return nil, err
 	}
 	table, err := readPage[file](ctx, store, m.Table)
-	s := &snapshot{m, store, map[string]file{m.Table.Name: m.Table}}
+	s := &snapshot{manifest: m, store: store, files: map[string]file{m.Table.Name: m.Table}}
 	for _, f := range table {
 		s.files[f.Name] = f
 	}
@@ -298,6 +300,19 @@ func open(ctx context.Context, store Store, dir, id string) (*snapshot, error) {
 
 // entries yields those of a part, and holds one page at a time.
 func entries[T any](ctx context.Context, s *snapshot, part string) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for entry, err := range storedEntries[T](ctx, s, part) {
+			if err == nil {
+				err = s.widen(ctx, &entry)
+			}
+			if !yield(entry, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func storedEntries[T any](ctx context.Context, s *snapshot, part string) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for _, name := range s.Parts[part] {
 			page, err := readPage[T](ctx, s.store, s.files[name])

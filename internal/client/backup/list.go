@@ -140,7 +140,10 @@ func (j *Job) verify(ctx context.Context, listed *Listed, verdicts map[string]er
 	for _, found := range damage {
 		err = cmp.Or(err, listed.note(ctx, j.Store, found))
 	}
-	return err
+	if err != nil || len(damage) > 0 {
+		return err
+	}
+	return s.findWholeIDs(ctx)
 }
 
 // findDamage reads those of a backup's files on which there is no verdict yet.

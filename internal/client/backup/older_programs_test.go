@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/json"
+	"os"
 	"strings"
 	"testing"
 
@@ -24,7 +25,7 @@ func TestOnlyAProgramThatKnowsSHA256IsToldOfSuchARepository(t *testing.T) {
 	}
 }
 
-func TestABackupWhoseIDsWereCutShortIsNeitherVerifiedNorRestored(t *testing.T) {
+func TestABackupWhoseIDsCannotBeWidenedIsNeitherVerifiedNorRestored(t *testing.T) {
 	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
 	w.grow("main", "main", 1)
 	path := manifestPath(backupsDir, w.backupWithout(store))
@@ -43,4 +44,31 @@ func TestABackupWhoseIDsWereCutShortIsNeitherVerifiedNorRestored(t *testing.T) {
 	}
 	w.backupWithout(store)
 	must(Prune(ctx, store, 1))
+}
+
+// The program of 0.4 made this backup of a repository on nodes of 0.5. It has tags of a commit, a tag, a tree and a blob.
+func TestABackupWhoseIDsWereCutShortRestoresWhole(t *testing.T) {
+	const saved = "testdata/sha256-by-0.4"
+	ctx, w, dir := t.Context(), newWorld(t), t.TempDir()
+	check(os.CopyFS(dir, os.DirFS(saved)))
+	if verified := must(w.job(folder(dir), "").Verify(ctx, "")); len(verified[0].Problems) > 0 {
+		t.Fatal(verified[0].Problems)
+	}
+	must(w.job(folder(dir), "copy").Restore(ctx, ""))
+	restored := w.checked("copy")
+	for listed := range strings.Lines(string(must(os.ReadFile(saved + "/refs.txt")))) {
+		want, name, _ := strings.Cut(strings.TrimSpace(listed), "\t")
+		ref, isPeeled := strings.CutSuffix(name, "^{}")
+		got := restored.Record(ref).Tip
+		if isPeeled {
+			got = restored.Record(ref).Peeled
+		}
+		if got.String() != want {
+			t.Errorf("%s is %s, and was %s", name, got, want)
+		}
+	}
+	must(w.job(folder(dir), "copy").Backup(ctx))
+	if done := must(Prune(ctx, folder(dir), 1)); len(done.Removed) != 1 {
+		t.Errorf("the prune gave %+v", done)
+	}
 }

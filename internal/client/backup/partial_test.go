@@ -174,3 +174,17 @@ func TestOnlyAPartialBackupHasTheNewFormat(t *testing.T) {
 		t.Errorf("the formats are %d and %d", first, second)
 	}
 }
+
+func TestBackupsOfARestoredPartialOneNeverDisplaceTheLastSoundCopy(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	whole, wholeTips := w.backupWithout(store), w.tips()
+	w.breakBranch("hotfix")
+	w.backupWithout(store, "hotfix")
+	must(w.job(store, "copy").Restore(t.Context(), ""))
+	for range 2 {
+		must(w.job(store, "copy").Backup(t.Context()))
+		must(Prune(t.Context(), store, 1))
+	}
+	must(w.job(store, "earlier").Restore(t.Context(), whole))
+	w.checked("earlier").wantTips(wholeTips)
+}
