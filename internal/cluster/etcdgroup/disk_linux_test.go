@@ -1,12 +1,16 @@
 package etcdgroup_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -58,5 +62,48 @@ func TestADatabaseInMemoryTakesNoMoreRoomWhenItIsOpenedAgain(t *testing.T) {
 	}
 	if first, second := blocksAfterRun(), blocksAfterRun(); second > 2*first {
 		t.Errorf("it took %d blocks, and then %d", first, second)
+	}
+}
+
+// After a failed sync, the page cache has a part of the log that the disk lacks. Here that is rubbed out beneath the file system.
+func TestAMemberMakesDurableWhatOnlyThePageCacheHasOfItsLog(t *testing.T) {
+	const blockBytes, fibmap = 4096, 1
+	s := begin(t, 1)
+	s.apply(putting("filler", strings.Repeat("x", 4*blockBytes)))
+	s.Stop(0)
+	image, dir := filepath.Join(t.TempDir(), "disk"), s.dir(0)
+	s.must(os.Rename(dir, dir+".saved"))
+	s.must(os.Mkdir(dir, 0o700))
+	for _, command := range [][]string{{"mkfs.ext4", "-q", "-b4096", "-Jsize=4", image, "512M"}, {"mount", "-o", "loop", image, dir}} {
+		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Skipf("cannot mount a disk: %v: %s", err, out)
+		}
+	}
+	defer unix.Unmount(dir, unix.MNT_DETACH)
+	s.must(os.CopyFS(dir, os.DirFS(dir+".saved")))
+	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
+	log, err := os.Open(logs[0])
+	s.must(err)
+	defer log.Close()
+	s.must(log.Sync())
+	block := int32(2)
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, log.Fd(), fibmap, uintptr(unsafe.Pointer(&block))); errno != 0 {
+		t.Fatal(errno)
+	}
+	disk, err := os.OpenFile(image, os.O_RDWR, 0)
+	s.must(err)
+	defer disk.Close()
+	written, stored := make([]byte, blockBytes), make([]byte, blockBytes)
+	_, err = log.ReadAt(written, 2*blockBytes)
+	s.must(err)
+	_, err = disk.WriteAt(stored, int64(block)*blockBytes)
+	s.must(err)
+
+	s.Restart(0)
+	s.write(1)
+	s.Stop(0)
+	_, err = disk.ReadAt(stored, int64(block)*blockBytes)
+	if s.must(err); !bytes.Equal(stored, written) {
+		t.Error("it has acknowledged a write, behind a hole in its log")
 	}
 }

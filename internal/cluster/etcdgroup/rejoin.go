@@ -69,7 +69,7 @@ func (m *Member) inspectDisk(ctx context.Context) {
 // readDisk fails if it cannot tell. Damage is a finding.
 func (m *Member) readDisk() (Report, error) {
 	m.reached.load()
-	progress, damage := inspect(m.dir)
+	progress, damage := inspectDurably(m.dir)
 	if isHindrance(damage) && !m.distrusted.Load() {
 		return Report{}, damage
 	}

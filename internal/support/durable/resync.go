@@ -1,0 +1,29 @@
+package durable
+
+import (
+	"bytes"
+	"cmp"
+	"os"
+	"slices"
+)
+
+// Resync makes durable all that can be read of a file, which no one else may be writing. A sync is not enough: after one has failed,
+// Linux keeps the pages that it could not write, and counts them as clean. So this writes again whatever the disk lacks.
+func Resync(file *os.File) (failure error) {
+	const pieceBytes = 64 << 10
+	shown, err := os.ReadFile(file.Name())
+	if err != nil {
+		return err
+	}
+	_ = file.Sync() // What that fails to write is found below.
+	dropCache(file)
+	stored, at := make([]byte, pieceBytes), int64(0)
+	for piece := range slices.Chunk(shown, pieceBytes) {
+		if n, _ := file.ReadAt(stored[:len(piece)], at); !bytes.Equal(stored[:n], piece) {
+			_, err := file.WriteAt(piece, at)
+			failure = cmp.Or(failure, err)
+		}
+		at += pieceBytes
+	}
+	return cmp.Or(failure, file.Sync())
+}

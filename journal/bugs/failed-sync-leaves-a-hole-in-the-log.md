@@ -1,0 +1,16 @@
+# A failed sync left a hole in the log
+
+**Found by** reasoning, and then shown on the real program. It is a loss.
+
+**How it showed.** A lone node ran on ext4, over a loop device whose store was full for some seconds. Its member stopped at the failed sync, and started again.
+With room back, five pushes were acknowledged. Once the disk had been mounted afresh, they were gone: 3 runs of 3. With the failed write inside one page, the next write covered it, and nothing showed.
+
+**Cause.** Linux keeps the pages that it could not write, and counts them as clean. The member read them from the cache, and logged more behind them. No later sync wrote them.
+
+**Tried first.** To drop the cache before reading. The blocks whose write had failed then gave an I/O error, so the lone member counted as damaged, and served nothing.
+
+**Fix.** Before it starts, a member reads its log's last file, drops the cache, reads it again, and writes and syncs whatever differs. Such entries are as good as ones whose sync was slow.
+
+**Cost.** Each start of a member reads 16 MiB twice, most of it unwritten, and syncs twice. The database and the packs' segments were not tried under this fault.
+
+**Test.** `TestAMemberMakesDurableWhatOnlyThePageCacheHasOfItsLog`, which needs to mount a disk.
