@@ -12,6 +12,9 @@ None was timed. They differ in what they let through.
 |---|---|
 | Look for the close on a timer, as 0.5 did after 250 ms | A small write is over by then. |
 | Refuse what arrived before a stall, or order by commits' dates | A clock decides, and a proxy can hold a request as well as a node can. |
+| **Refuse to undo what was done since the request arrived** | [Added later](bugs/push-outlives-a-lost-close.md), for Git, which can name no state. A clock decides, but only to refuse. |
+| Redirect Git's first request to a URL that has the state | Git prints a warning, and each push takes one more trip. |
+| Go by the last advertisement on the same connection | A proxy shares its connections among clients. |
 | **Ask whether the client has left, between the read and the swap** | Chosen. It is one poll for each write. It needs the close to arrive. |
 | A new field for each command: a purge's tip, a rule's version | A tip recurs, and so does a rule that is made again. Each would need a route to read it from. |
 | **One header, which the refusal fills in** | Chosen. A live client asks again and a dead one does not, so a state can be far more exact than the user's intent. |

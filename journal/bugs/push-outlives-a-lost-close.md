@@ -1,6 +1,6 @@
 # A push outlives a close that is lost
 
-**Open.**
+**Fixed in part.**
 
 **Found by** a model testing from outside.
 
@@ -10,6 +10,12 @@ A `coppice cache` hides the close of a write that it is paused in the very act o
 
 **Cause.** Git sends only a ref's old tip, and for a creation or a change that is zero. The late push is then the same bytes as one that the user makes again on purpose, which must work.
 
-**What was tried.** See [late-requests](../late-requests.md). Stock Git returns nothing of an advertisement that could carry a state.
+**Fix.** Stock Git returns nothing of an advertisement that could carry a state ([late-requests](../late-requests.md)). But no request is meant for a state that arose after it was sent, and the node can tell
+when that was: the kernel receives while a process is paused, an SSH session begins before its push, and a cache sends a request's head before it last looks for the close.
+A request that is 2 s old replaces no version that was queued since, creates no ref that was deleted since, and deletes none that was pushed to since. Through a proxy that hid the close, the node paused or the body held up, four cases of four showed before, and none after.
 
-**Test.** `TestAChangeWhoseCloseNeverArrivesDoesNotReplaceItsFix`.
+**Cost.** One system call for each creation, and a read of the ref's pins for one that is late. Cluster time decides these refusals, so a skew can refuse a slow push that closely follows a deletion. It can be made again.
+
+**Still open.** A request that has not yet reached the node's kernel: a proxy keeps all of it back, or the whole machine is paused. A creation that is paused between this check and its swap. A branch that comes back to the old tip of a late update.
+
+**Tests.** `TestAWriteThatWaitedAtAPausedNodeUndoesNothingDoneMeanwhile`. `TestAChangeWhoseCloseNeverArrivesDoesNotReplaceItsFix` is marked, for what is open.

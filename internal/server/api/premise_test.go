@@ -166,6 +166,7 @@ func revised(n *node) overtaking {
 	}}
 }
 
+// The request reaches the node only after the fix has, as when a proxy has kept it back.
 func TestAChangeWhoseCloseNeverArrivesDoesNotReplaceItsFix(t *testing.T) {
 	knownbug.Expect(t, "push-outlives-a-lost-close", "it has replaced its fix")
 	n := start(t, nil)
@@ -265,19 +266,11 @@ func TestAWriteWhoseClientHasLeftUndoesNothingLater(t *testing.T) {
 			go server.Serve(listener)
 			defer server.Close()
 
-			path := o.late.path
-			if !strings.HasPrefix(path, gitHubRoot) {
-				path = "/api/v1" + path
-			}
-			text := string(mustMarshal(o.late.in))
-			request := httptest.NewRequest(o.late.method, path, strings.NewReader(text))
-			request.Header = http.Header{"Authorization": {"Bearer " + n.admin}, "Content-Length": {fmt.Sprint(len(text))}}
-			sent, _ := httputil.DumpRequest(request, true)
 			conn, err := net.Dial("tcp", listener.Addr().String())
 			if err != nil {
 				t.Fatal(err)
 			}
-			conn.Write(sent)
+			conn.Write(n.bytesOf(o.late))
 			conn.Close()
 			o.since()
 			close(closed)
@@ -286,4 +279,17 @@ func TestAWriteWhoseClientHasLeftUndoesNothingLater(t *testing.T) {
 			}
 		})
 	}
+}
+
+// bytesOf returns a write as it is sent with no premise.
+func (n *node) bytesOf(w write) []byte {
+	path := w.path
+	if !strings.HasPrefix(path, gitHubRoot) {
+		path = "/api/v1" + path
+	}
+	text := string(mustMarshal(w.in))
+	request := httptest.NewRequest(w.method, path, strings.NewReader(text))
+	request.Header = http.Header{"Authorization": {"Bearer " + n.admin}, "Content-Length": {fmt.Sprint(len(text))}}
+	sent, _ := httputil.DumpRequest(request, true)
+	return sent
 }

@@ -285,7 +285,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {
 			return g.recheckAt(ctx, c, revision)
 		},
-		AwaitService: c.permits.awaiting(theService),
+		AwaitService: c.permits.awaiting(theService), Waited: c.waited,
 	}
 }
 

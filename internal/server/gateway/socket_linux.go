@@ -3,6 +3,7 @@ package gateway
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,14 +30,24 @@ func HasHungUp(conn net.Conn) (gone bool) {
 	return gone || err != nil
 }
 
+// quietFor is how long ago a connection last brought any bytes, whenever those were read.
+func quietFor(conn net.Conn) (quiet time.Duration) {
+	_ = withDescriptor(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			quiet = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return quiet
+}
+
 // isHeldUp reports whether a connection has bytes to read, and has had no more for a while. A close may be waiting behind them.
 func isHeldUp(conn net.Conn) (held bool) {
-	const quietMillis = 250
+	if quietFor(conn) < 250*time.Millisecond {
+		return false
+	}
 	_ = withDescriptor(conn, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Last_data_recv >= quietMillis {
-			unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
-			held = unread > 0
-		}
+		unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		held = unread > 0
 	})
 	return held
 }

@@ -26,6 +26,7 @@ type admission struct {
 	*Lander
 	queue *checks.Queue
 	terms Terms
+	wait  func() push.Wait
 	// sent is the ref of the record that it has tried to make Waiting, and superseded that of the outcome which it met before.
 	sent, superseded string
 	// note tells the pusher what that try did to other versions of the change.
@@ -36,7 +37,7 @@ type admission struct {
 
 // admit puts a change in its branch's durable queue, with a candidate that tests it alone. It is safe to repeat.
 func (l *Lander) admit(ctx context.Context, req push.Request, terms Terms, c *change) (result push.Result) {
-	a := admission{Lander: l, terms: terms}
+	a := admission{Lander: l, terms: terms, wait: req.Wait}
 	a.queue = &checks.Queue{DB: l.config.Store.RefDB, Repo: c.repo.ID, Branch: c.ref, Permit: req.Permit}
 	err := checks.Retry(ctx, func() error {
 		earlier, err := a.queue.Find(ctx, c.tip)

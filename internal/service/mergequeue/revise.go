@@ -235,6 +235,9 @@ func (s *versionSurvey) sort(ctx context.Context, sharing []*checks.Change) erro
 		switch {
 		case len(names)+len(leftOut) == 0 || c.Stage == checks.Landed:
 			continue
+		case mayReplace && s.wait().Spans(c.Queued):
+			return &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf("another version, in %s, was queued while this push waited; "+
+				"push again if this one is to replace that", c.Commit)}
 		case mayReplace:
 			s.outdated = append(s.outdated, c)
 		default:

@@ -180,7 +180,7 @@ func (p *push) recheckRules(ctx context.Context, u *update, forced bool, waterma
 	if repo == nil || repo.ID != p.Repo.ID {
 		return nil, 0, refuse(Policy, "the repository no longer exists")
 	}
-	if err := cmp.Or(checkFormat(repo, u), p.requireChecks(ctx, repo, u)); err != nil {
+	if err := cmp.Or(checkFormat(repo, u), p.requireChecks(ctx, repo, u), p.refuseIfOvertaken(ctx, u)); err != nil {
 		return nil, 0, err
 	}
 	if p.restsOnStatuses(repo, u) && !u.expectsHead { // The rule is newer than the attempt.

@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"io"
+	"time"
 	"iter"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -60,6 +61,8 @@ type Request struct {
 	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
 	// revision watermark, or fails if the caller's credential no longer stands in it.
 	Recheck func(ctx context.Context, watermark int64) (*cluster.State, error)
+	// Waited, if not nil, says how long ago the caller sent the request (late.go).
+	Waited func() time.Duration
 	// AwaitService, if not nil, is called before the operator's service is, so that the caller can give up what others need.
 	AwaitService func(context.Context) error
 	// Quota, if not nil, is charged for each pack that the push stores.
