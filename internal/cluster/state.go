@@ -101,6 +101,8 @@ type State struct {
 	MarkersRestored Epoch `json:",omitempty"`
 	// RecoveredRepos is what LastRepo was when the catalog group was last recovered. It may lack changes of those repositories.
 	RecoveredRepos RepoID `json:",omitempty"`
+	// HeardJumps has, for each group that was resumed, the term of the last jump for which every node has answered with no fork.
+	HeardJumps map[ShardID]uint64 `json:",omitempty"`
 	// NamesLost is when some callers' names may last have been lost, as in a recovery.
 	NamesLost time.Time `json:",omitzero"`
 	// Clashes are the first few that a recovery has left, and that only an operator can part.

@@ -72,7 +72,6 @@ type Agent struct {
 	follower *follower
 	leader   *leader
 	reach    *reach
-	doubts   etcdgroup.Doubts
 	opened   time.Time
 	// cachedID is who this node was when it last ran, or zero.
 	cachedID cluster.NodeID
@@ -145,6 +144,7 @@ func (a *Agent) Run(ctx context.Context) {
 	running.Go(func() { a.introduceWhileLeaderless(ctx) })
 	running.Go(func() { a.finishRecoveries(ctx) })
 	running.Go(func() { a.revokeAgain(ctx) })
+	running.Go(func() { a.noteAnswers(ctx) })
 	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Catalog} }, nil)
 	running.Wait()
 	a.follower.closeCache()

@@ -3,12 +3,16 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/support/background"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // A group that was resumed on an old disk has forked from a missing node, whose history an operator may yet choose to keep.
@@ -18,6 +22,11 @@ import (
 // MayHaveForked reports whether some node may have changes that a group has gone on without. It asks the suspects, and every
 // node that may have had a member. A dead node's members are replaced after a while, but only an operator gives up what it has.
 func (a *Agent) MayHaveForked(ctx context.Context, g etcdgroup.Group, suspects []cluster.NodeID) bool {
+	may, _ := a.askAboutFork(ctx, g, suspects)
+	return may
+}
+
+func (a *Agent) askAboutFork(ctx context.Context, g etcdgroup.Group, suspects []cluster.NodeID) (may bool, heard uint64) {
 	state := a.State()
 	var everyone []string
 	for _, id := range suspects {
@@ -26,7 +35,47 @@ func (a *Agent) MayHaveForked(ctx context.Context, g etcdgroup.Group, suspects [
 	for _, node := range state.Staying(cluster.RoleRefs) {
 		everyone = append(everyone, node.Addr)
 	}
-	return a.doubts.MayHaveForked(ctx, a.anyWay(), g, a.plan(state, g).Addrs(), everyone)
+	return etcdgroup.MayHaveForked(ctx, a.anyWay(), g, state.HeardJumps[g], a.plan(state, g).Addrs(), everyone)
+}
+
+const noteAnswersEvery = 2 * time.Second
+
+// noteAnswers stores, for each group that this node leads, the jump for which every node has answered. No silence matters after that.
+// A node of 0.5 drops the note when it edits the catalog, and so does a catalog that goes back. All are then asked again.
+func (a *Agent) noteAnswers(ctx context.Context) {
+	for wait.For(ctx, noteAnswersEvery) {
+		for _, member := range a.cfg.Host.Members() {
+			if g, state := member.Group(), a.State(); state != nil && member.AwaitsAnswers(state.HeardJumps[g]) {
+				background.Note(ctx, "answers", a.noteAnswersFor(ctx, state, g))
+			}
+		}
+	}
+}
+
+func (a *Agent) noteAnswersFor(ctx context.Context, state *cluster.State, g etcdgroup.Group) error {
+	if slices.ContainsFunc(state.Staying(cluster.RoleRefs), func(n cluster.Node) bool { return n.Dead }) {
+		return nil // That only spares the others a call.
+	}
+	if err := a.Sync(ctx); err != nil { // An old copy may lack some nodes.
+		return err
+	}
+	var leaving []cluster.NodeID
+	for id, node := range a.State().Nodes {
+		if node.Leaving && !node.Dead {
+			leaving = append(leaving, id)
+		}
+	}
+	may, heard := a.askAboutFork(ctx, g, leaving)
+	if may {
+		return nil
+	}
+	return a.Update(ctx, func(s *cluster.State) error {
+		jumps := map[etcdgroup.Group]uint64{}
+		maps.Copy(jumps, s.HeardJumps)
+		jumps[g] = heard
+		s.HeardJumps = jumps
+		return nil
+	})
 }
 
 // AnyMayHaveForked is MayHaveForked for the catalog group and every shard.
@@ -44,18 +93,18 @@ func (a *Agent) AnyMayHaveForked(ctx context.Context) bool {
 	return found.Load()
 }
 
-// adviseOnHolds says what MayHaveForked costs, and how to end that. Nothing records which nodes a resume went on without.
+// adviseOnHolds says what MayHaveForked costs, and how to end that. Nothing records which nodes are yet to answer.
 func adviseOnHolds(state *cluster.State, status Status) (advice []string) {
-	if !slices.ContainsFunc(status.Groups, func(g GroupStatus) bool { return g.wasResumed }) {
+	if !slices.ContainsFunc(status.Groups, func(g GroupStatus) bool { return g.awaitsAnswers }) {
 		return nil
 	}
 	for _, listed := range status.Nodes {
 		node := state.Nodes[listed.ID]
 		isSilent := listed.State == "unreachable" || listed.State == "dead"
 		if isSilent && node.Roles.Has(cluster.RoleRefs) && !node.Leaving {
-			advice = append(advice, fmt.Sprintf("%s does not answer, and this cluster was once resumed. Until it answers, unused packs may "+
+			advice = append(advice, fmt.Sprintf("%s does not answer, and some node has not been heard since a resume. Until it answers, unused packs may "+
 				"be kept, and moves of slots and purges of deleted repositories may wait, in case it has pushes that the resume went on "+
-				"without. It has none if it took part in every resume, or if the cluster has been healthy with it since. "+
+				"without. It has none if it took part in every resume, or has been back since. "+
 				"If it is gone for good, run `coppice node remove %[1]s`.", node.Name))
 		}
 	}

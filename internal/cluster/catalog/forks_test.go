@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
@@ -27,7 +28,7 @@ func TestOnlyAnOperatorGivesUpWhatADeadNodeMayHaveOfAResumedShard(t *testing.T) 
 		"no shard has been resumed": {cluster.Node{Roles: cluster.RoleRefs, Dead: true}, false, 0},
 	} {
 		state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{0: c.node}}
-		status := Status{Nodes: []NodeStatus{nodeStatus(c.node, nil)}, Groups: []GroupStatus{{Name: "shard-1", wasResumed: c.resumed}}}
+		status := Status{Nodes: []NodeStatus{nodeStatus(c.node, nil)}, Groups: []GroupStatus{{Name: "shard-1", awaitsAnswers: c.resumed}}}
 		if advice := adviseOnHolds(state, status); len(advice) != c.held {
 			t.Errorf("if %s, the advice is %q", name, advice)
 		}
@@ -37,7 +38,7 @@ func TestOnlyAnOperatorGivesUpWhatADeadNodeMayHaveOfAResumedShard(t *testing.T) 
 func TestTheAdviceOnHoldsDoesNotTakeEverySilentNodeForTheMissingOne(t *testing.T) {
 	node := cluster.Node{Name: "n0", Roles: cluster.RoleRefs}
 	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{0: node}}
-	advice := adviseOnHolds(state, Status{Nodes: []NodeStatus{nodeStatus(node, nil)}, Groups: []GroupStatus{{wasResumed: true}}})
+	advice := adviseOnHolds(state, Status{Nodes: []NodeStatus{nodeStatus(node, nil)}, Groups: []GroupStatus{{awaitsAnswers: true}}})
 	if len(advice) != 1 || strings.Contains(advice[0], "n0 may have pushes") || !strings.Contains(advice[0], "none if it took part") {
 		t.Errorf("the advice is %q", advice)
 	}
@@ -188,4 +189,29 @@ func TestACatalogIsNotKeptIfSlotsHaveLeftForShardsThatItLacks(t *testing.T) {
 	if err := c.requireShards(ctx, heads, nodes[0].addr); err != nil {
 		t.Errorf("the catalog that has it cannot be kept: %v", err)
 	}
+}
+
+func TestOnceEveryNodeHasAnsweredForAResumeNoSilenceRaisesADoubt(t *testing.T) {
+	ctx, nodes := t.Context(), startCluster(t, 3)
+	isInDoubt := func(n *testNode) bool { return n.MayHaveForked(ctx, etcdgroup.Catalog, nil) }
+	hear := func() {
+		before := nodes[1].State().HeardJumps[etcdgroup.Catalog]
+		if !isInDoubt(nodes[1]) {
+			t.Fatal("the missing node is known to have nothing of its own")
+		}
+		nodes[2].start()
+		awaitVoters(nodes...)
+		for _, n := range nodes {
+			grouptest.Await(t, "the answers to be noted", func() bool { return n.State().HeardJumps[etcdgroup.Catalog] > before })
+		}
+	}
+	resumeWithout(nodes)
+	hear()
+	stop(nodes[0])
+	grouptest.Await(t, "the doubt to end", func() bool { return !isInDoubt(nodes[2]) })
+
+	nodes[0].start()
+	awaitVoters(nodes...)
+	resumeWithout(nodes)
+	hear()
 }

@@ -113,7 +113,7 @@ type GroupStatus struct {
 	// Rivals names the nodes of two histories, if the group is stuck until an operator gives one up.
 	Rivals [][]string `json:"rivals,omitempty"`
 
-	wasResumed bool
+	awaitsAnswers bool
 }
 
 // MemberStatus is one member of a group. State is an etcdgroup.Phase, or unreachable.
@@ -253,7 +253,7 @@ func (a *Agent) groupStatus(ctx context.Context, way rpc.Caller, known *replica,
 	reports := etcdgroup.Examine(ctx, way, g, plan.Addrs())
 	leader := reports.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
-	status.wasResumed = reports.WasResumed()
+	status.awaitsAnswers = reports.AwaitsAnswers(state.HeardJumps[g])
 	lacking := reports.Stuck() && reports.Lack(a.latestSighting(ctx, known, g))
 	status.MajorityHasData = reports.MajorityHasData() && !lacking
 	switch {

@@ -3,34 +3,37 @@ package etcdgroup
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// Doubts finds out whether groups may have forked (fork.go). The zero value is ready for use.
-type Doubts struct {
-	// heard maps each Group to the last jump since which everyone has answered for it, with no fork.
-	heard sync.Map
+// MayHaveForked reports whether some node may hold committed entries that a group lacks (fork.go). A pack that no record names
+// may then be named there. Once after each jump that takes everyone's answer, since a member may have been replaced while it was
+// away. If all have answered for the last jump, or there is none, the leader's will do.
+//
+// Heard is the jump for which all are known to have answered, or zero. If the group has not forked, nowHeard takes its place.
+func MayHaveForked(ctx context.Context, client rpc.Caller, g Group, heard uint64, planned, everyone []string) (may bool, nowHeard uint64) {
+	isSettled := func(r Report) bool { return r.Leads && !r.awaitsAnswers(heard) }
+	reports := poll(ctx, client, g, planned, timeouts.Probe, isSettled)
+	if isSettled(reports[reports.Leader()]) {
+		return false, heard
+	}
+	if reports.mayHaveForked(nil) {
+		return true, heard
+	}
+	if reports = Poll(ctx, client, g, slices.Concat(planned, everyone)); reports.mayHaveForked(everyone) {
+		return true, heard
+	}
+	return false, reports[reports.Leader()].lastJump()
 }
 
-// MayHaveForked reports whether some node may hold committed entries that a group lacks. A pack that no record names may then
-// be named there. A group that has never jumped needs only its leader's answer. One that has needs its voters' too.
-// Once after each jump it also needs everyone's, since a member may have been replaced while it was away.
-func (d *Doubts) MayHaveForked(ctx context.Context, client rpc.Caller, g Group, planned, everyone []string) bool {
-	neverJumped := func(r Report) bool { return r.Leads && !r.hasJumped() }
-	reports := poll(ctx, client, g, planned, timeouts.Probe, neverJumped)
-	if reports.mayHaveForked(nil) {
-		return true
-	}
-	jump := reports[reports.Leader()].lastJump()
-	if heard, _ := d.heard.Load(g); jump == 0 || heard == jump {
-		return false
-	}
-	if Poll(ctx, client, g, slices.Concat(planned, everyone)).mayHaveForked(everyone) {
-		return true
-	}
-	d.heard.Store(g, jump)
-	return false
+func (p Progress) awaitsAnswers(heard uint64) bool { return p.hasJumped() && p.lastJump() != heard }
+
+// AwaitsAnswers reports whether the leader's log has a jump since the last recovery, and the last is not the one that was heard.
+func (s Reports) AwaitsAnswers(heard uint64) bool { return s[s.Leader()].awaitsAnswers(heard) }
+
+// AwaitsAnswers is that of Reports, if this member leads. It makes no call.
+func (m *Member) AwaitsAnswers(heard uint64) bool {
+	return m.Leads() && m.report().awaitsAnswers(heard)
 }

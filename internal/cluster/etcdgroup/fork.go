@@ -203,13 +203,10 @@ func (s Reports) mayHaveForked(addrs []string) bool {
 	}
 	unheard := s.absent(slices.Concat(leader.Members.Voters().addrs(), addrs)) != nil
 	for _, report := range s {
-		unheard = unheard || report.Phase == Inspecting
+		unheard = unheard || report.Phase == Inspecting || report.Phase == Hindered
 	}
 	return leader.hasJumped() && (unheard || s.Rivals() != nil)
 }
-
-// WasResumed reports whether the leader's log has a jump since the last recovery.
-func (s Reports) WasResumed() bool { return s[s.Leader()].hasJumped() }
 
 func (p Progress) hasJumped() bool { return p.lastJump() > 0 }
 

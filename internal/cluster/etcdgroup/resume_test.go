@@ -208,7 +208,8 @@ func TestAMemberThatWasMissingFromASoundResumeKeepsItsDiskHoweverFarTheGroupHasG
 	s.write(2)
 	s.outrunTheLog()
 	mayHaveForked := func() bool {
-		return new(etcdgroup.Doubts).MayHaveForked(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), nil)
+		may, _ := etcdgroup.MayHaveForked(t.Context(), s.Nodes[0].Client, s.ID, 0, s.Plan().Addrs(), nil)
+		return may
 	}
 	if !mayHaveForked() {
 		t.Error("the missing member is known to have nothing of its own")
