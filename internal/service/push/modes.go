@@ -1,6 +1,7 @@
 package push
 
 import (
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -11,7 +12,8 @@ import (
 type Import struct {
 	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
 	Lenient bool
-	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says.
+	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says, unless
+	// there are rules on content.
 	Mirrors bool
 }
 
@@ -19,8 +21,10 @@ type Import struct {
 const MirrorMark = "mirror"
 
 // forbidsForce goes by the mark or the token of trunk's last update, since any writer can push under a mirror's user name.
+// A rule on content keeps trunk's protection in force, since an old record of such a trunk excuses its commits (readTrunk).
 func (p *push) forbidsForce(rule cluster.Rule, u *update) bool {
-	if !p.Mirrors || u.Ref != p.Repo.Trunk {
+	canRefuse := func(rule cluster.ContentRule) bool { return !rule.LogOnly }
+	if !p.Mirrors || u.Ref != p.Repo.Trunk || slices.ContainsFunc(p.Repo.ContentRules, canRefuse) {
 		return rule.NoForce
 	}
 	isOwnTip := refdb.HasMark(u.current.Options, MirrorMark) || strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
