@@ -141,7 +141,9 @@ func (u lineUses) keeps(r *refdb.Record) (upTo line.Position, due bool) {
 		return min(u.kept[l.ID], l.Len()), true
 	}
 	unkept := func(m line.Mark) bool { return m.Position > u.kept[m.Line] }
-	return min(u.kept[l.ID], l.Visible()), u.kept[l.ID] == 0 || slices.ContainsFunc(l.Needs(), unkept)
+	// A mend of a line that has been cut leaves the hidden rest of its lost pack, which no trim can read.
+	endsInHiddenPack := len(l.Packs) > 0 && l.Packs[len(l.Packs)-1].After >= l.Visible()
+	return min(u.kept[l.ID], l.Visible()), u.kept[l.ID] == 0 || endsInHiddenPack || slices.ContainsFunc(l.Needs(), unkept)
 }
 
 // hide marks a line as retiring, with all hidden that nothing keeps.

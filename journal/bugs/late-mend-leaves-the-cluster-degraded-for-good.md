@@ -6,6 +6,6 @@
 
 **Cause.** The line had been cut. `Refill` keeps the lost pack for the hidden positions. Only a cut removes a pack that is wholly hidden, and none is due.
 
-**Still open.** No fix has been tried. Cut any line that is not retiring, and whose last pack is wholly hidden.
+**Fix.** A line whose last pack is wholly hidden is due to be cut again. That also puts right a cluster that is in this state. It costs nothing.
 
-**Test.** [The script](../../test/bugs/late-mend-leaves-the-cluster-degraded-for-good.sh).
+**Test.** `TestWhatALateMendLeavesOfALostPackIsCutAway`.
