@@ -3,8 +3,8 @@ package push
 import (
 	"context"
 	"io"
-	"time"
 	"iter"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
