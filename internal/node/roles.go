@@ -138,7 +138,6 @@ func (n *node) startPacks(context.Context) error {
 			}
 		})
 	}
-	n.sideloads.open(n.disk.Load(), n.wiped)
 	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket.Load()}
 	relayed := &relay.Store{Store: tiers, Calls: n.client, Catalog: n.catalog, Self: n.self}
 	packs, err := packstore.NewCache(relayed, packstore.CacheConfig{
@@ -150,6 +149,7 @@ func (n *node) startPacks(context.Context) error {
 	}
 	n.onStop(func() { packs.Close() })
 	n.packs = packs
+	n.sideloads.open(n.disk.Load(), packs, n.wiped)
 	relay.Serve(n.server, packs)
 	return nil
 }

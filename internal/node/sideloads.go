@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 )
 
@@ -16,6 +17,7 @@ type sideloads struct {
 	// opened is closed once disk is set, or is known to be nil for good, and abandoned as the node stops.
 	opened, abandoned chan struct{}
 	disk              *nodes.Disk
+	cache             *packstore.Cache
 	// wiped is set for as long as the folder has the wipedMark.
 	wiped atomic.Bool
 }
@@ -24,8 +26,8 @@ func newSideloads() *sideloads {
 	return &sideloads{opened: make(chan struct{}), abandoned: make(chan struct{})}
 }
 
-func (s *sideloads) open(disk *nodes.Disk, wiped bool) {
-	s.disk = disk
+func (s *sideloads) open(disk *nodes.Disk, cache *packstore.Cache, wiped bool) {
+	s.disk, s.cache = disk, cache
 	s.wiped.Store(wiped)
 	close(s.opened)
 }
@@ -49,10 +51,14 @@ func (s *sideloads) await() (*nodes.Disk, error) {
 
 // Keep implements etcdgroup.Sideloads.
 func (s *sideloads) Keep(packs []etcdgroup.Sideload) error {
-	if disk, _ := s.await(); disk != nil {
-		return disk.Keep(packs)
+	disk, _ := s.await()
+	if disk == nil {
+		return errNoPackStore
 	}
-	return errNoPackStore
+	for _, pack := range packs {
+		s.cache.OfferIndex(nodes.SideloadedName(pack.Name), pack.Data)
+	}
+	return disk.Keep(packs)
 }
 
 // Load implements etcdgroup.Sideloads. A node that has joined with no pack store never had one.

@@ -15,6 +15,8 @@ const (
 	sequentialBlocks = 8
 	// FreshBytes is the size of the largest pack that is cached as it is written. That of a force-push has its whole branch.
 	FreshBytes = 1 << 20
+	// usualIndexBytes is more than the index of a usual push takes, at the end of its pack.
+	usualIndexBytes = 4 << 10
 	// blockOverheadBytes is about what it takes to remember a block.
 	blockOverheadBytes = 160
 )
@@ -133,6 +135,19 @@ func (c *Cache) Delete(ctx context.Context, packs ...Location) error {
 // Create implements Store. A small pack is cached at once, since its fetches are about to arrive.
 func (c *Cache) Create(ctx context.Context, name Name) Writer {
 	return &cachingWriter{Writer: c.store.Create(ctx, name), cache: c, fresh: freshBuffers.Get().(*bytes.Buffer)}
+}
+
+// OfferIndex caches the end of a small pack that another node wrote, given with its checksums. Each member of a shard reads the
+// index of a pack just after it has stored it. The Cache keeps no part of checksummed.
+func (c *Cache) OfferIndex(name Name, checksummed []byte) {
+	first := max(ContentSize(int64(len(checksummed)))-usualIndexBytes, 0) / BlockBytes
+	if _, isOwn := c.hot.Peek(blockID{name, first}); isOwn {
+		return
+	}
+	blocks, _ := VerifyBlocks(name, first, checksummed[first*ChecksummedBlockBytes:]) // Its reader will meet any damage.
+	for i, block := range blocks {
+		c.passing.Put(blockID{name, first + int64(i)}, bytes.Clone(block))
+	}
 }
 
 var freshBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

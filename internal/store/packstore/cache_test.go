@@ -1,6 +1,7 @@
 package packstore_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"runtime"
@@ -224,4 +225,24 @@ func TestAReaderDoesNotShareTheFailureOfOneThatAskedOtherNodes(t *testing.T) {
 		synctest.Wait()
 		storetest.Expect(t, cache, at, data)
 	})
+}
+
+func TestAnOfferedIndexIsReadFromMemoryIfItIsSound(t *testing.T) {
+	for _, size := range []int{1, packstore.BlockBytes, packstore.BlockBytes + 1, 3*packstore.BlockBytes - 1} {
+		for _, isSound := range []bool{true, false} {
+			cache, data := newCache(t, packstore.NewMemory(), 8<<20, 0), bytes.Repeat([]byte{7}, size)
+			at := packstore.Location{Name: packstore.NewName(1, 1, 1), Size: int64(size)}
+			checksummed := packstore.AppendChecksummed(nil, at.Name, 0, data)
+			if !isSound {
+				checksummed[len(checksummed)-packstore.SumBytes-1]++
+			}
+			cache.OfferIndex(at.Name, checksummed)
+			clear(checksummed)
+			first := max(at.Size-100, 0) / packstore.BlockBytes
+			blocks, err := cache.ReadBlocks(t.Context(), at, first, int(at.Blocks()-first))
+			if got := bytes.Join(blocks, nil); (err == nil) != isSound || isSound && !bytes.Equal(got, data[first*packstore.BlockBytes:]) {
+				t.Errorf("of %d bytes that were sound (%v), the end has %d: %v", size, isSound, len(got), err)
+			}
+		}
+	}
 }

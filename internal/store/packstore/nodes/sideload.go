@@ -122,7 +122,7 @@ func (d *Disk) Keep(sideloads []etcdgroup.Sideload) error {
 	sideloads = slices.SortedFunc(slices.Values(sideloads), byName) // So no two calls wait for each other's locks.
 	var absent []segments.Record
 	for _, blob := range slices.CompactFunc(sideloads, func(a, b etcdgroup.Sideload) bool { return a.Name == b.Name }) {
-		r := segments.Record{Name: sideloadedName(blob.Name), Size: packstore.ContentSize(int64(len(blob.Data))), Checksummed: blob.Data}
+		r := segments.Record{Name: SideloadedName(blob.Name), Size: packstore.ContentSize(int64(len(blob.Data))), Checksummed: blob.Data}
 		d.lockToPut(r.Name)
 		defer d.putting.Unlock(r.Name)
 		if held, ok := d.findToKeep(r.Name); !ok {
@@ -166,7 +166,7 @@ func (d *Disk) heldSideloads() (func(packstore.Name) bool, error) {
 func (d *Disk) Load(name string) ([]byte, error) {
 	var checksummed []byte
 	wasComplete := d.indexIsComplete()
-	held, err := d.stat(sideloadedName(name))
+	held, err := d.stat(SideloadedName(name))
 	if err == nil {
 		checksummed, err = d.read(nil, held, 0, chunkBlocks)
 	}
@@ -179,6 +179,7 @@ func (d *Disk) Load(name string) ([]byte, error) {
 	return checksummed, err
 }
 
-func sideloadedName(name string) packstore.Name {
+// SideloadedName is that of the pack which a sideload holds.
+func SideloadedName(name string) packstore.Name {
 	return packstore.NameOfKey([packstore.NameBytes]byte([]byte(name)))
 }
