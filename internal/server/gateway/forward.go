@@ -123,7 +123,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 		return nil, err
 	}
 	for _, id := range req.Args.Wants {
-		g.Fetcher.NoteListed(repo, refdb.Tip{Ref: asked.branch.Ref, ID: id})
+		g.Fetcher.PrepareUnlisted(ctx, repo, refdb.Tip{Ref: asked.branch.Ref, ID: id})
 	}
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) {
 		return g.Lister.Tags(ctx, advertise.Caller{Repo: repo, Scope: asked.urlScope, Branch: asked.urlBranch})
@@ -137,7 +137,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	req.Long = func(context.Context) error { return forward.ErrDeclined }
 	var answer shortAnswer
 	var served fetch.Served
-	if bundled := new(bytes.Buffer); g.Fetcher.ServeBundle(ctx, bundled, req) { // It has one if anyone has just fetched the branch by name.
+	if bundled := new(bytes.Buffer); g.Fetcher.ServeBundle(ctx, bundled, req) {
 		answer = bundled.Bytes()
 	} else {
 		served, err = g.Fetcher.ServeV2(ctx, &answer, req)

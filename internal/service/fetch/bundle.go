@@ -45,6 +45,11 @@ type bundle struct {
 	pack, encoded []byte
 }
 
+// An empty bundle has no pack. One with a tip says that the push which led there cannot be bundled.
+var noBundle = new(bundle)
+
+func (b *bundle) leadsTo(tip object.ID) bool { return b.tip == tip && len(b.pack) > 0 }
+
 func (b *bundle) fields(c *message.Codec) {
 	message.ID(c, 1, &b.tip)
 	message.IDs(c, 2, &b.prerequisites)
@@ -62,8 +67,8 @@ func (b *bundle) bytes() int {
 var packBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 type refKey struct {
-	repo cluster.RepoID
-	ref  string
+	era era
+	ref string
 }
 
 // AttachLastPush is the cluster's refstore.Attacher. It returns the bundle of the push that brought a ref to its tip, if that
@@ -77,25 +82,36 @@ func (f *Fetcher) AttachLastPush(ctx context.Context, e refstore.Entry, held str
 	if repo == nil {
 		return nil
 	}
-	if b := f.bundle(repo, tip.Ref); b != nil && b.tip == tip.ID {
+	if b := f.bundleFor(repo, tip.Ref, tip.ID); b != nil {
 		return b.encoded
 	}
 	record, err := refdb.Decode(e)
-	if err != nil || !isBundled(record) {
+	if err != nil {
 		return nil
 	}
-	began := time.Now()
+	return f.bundleLastPush(ctx, repo, record, time.Now()).encoded
+}
+
+// bundleLastPush makes and keeps the bundle of a record that was current at some moment. It is empty if there is to be none.
+func (f *Fetcher) bundleLastPush(ctx context.Context, repo *cluster.Repo, record *refdb.Record, asOf time.Time) *bundle {
+	if !isBundled(record) {
+		return noBundle
+	}
 	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
 	defer spent.End()
 	pack := packBuffers.Get().(*bytes.Buffer)
 	defer packBuffers.Put(pack)
-	b, _ := f.makeBundle(ctx, repo, record, pack) // The fetch will meet any failure again.
-	if b == nil {
-		return nil
+	b, err := f.makeBundle(ctx, repo, record, pack)
+	switch {
+	case err != nil: // The fetch will meet it again.
+		return noBundle
+	case b == nil: // The next listing need not find that out again.
+		b = &bundle{tip: record.Tip}
+	default:
+		b = decodeBundle(message.Append(make([]byte, 0, b.bytes()), b.fields))
 	}
-	encoded := message.Append(make([]byte, 0, b.bytes()), b.fields)
-	f.Keep(&Prepared{refKey{repo.ID, tip.Ref}, decodeBundle(encoded), began})
-	return encoded
+	f.bundles.put(refKey{eraOf(repo), record.Ref()}, b, b.bytes(), asOf)
+	return b
 }
 
 func isBundled(r *refdb.Record) bool {
@@ -170,16 +186,16 @@ func decodeBundle(encoded []byte) *bundle {
 	return nil
 }
 
-// bundled returns the tip of a ref's bundle if this node has one that will last until the next fetch, or else zero.
-func (f *Fetcher) bundled(repo *cluster.Repo, ref string) object.ID {
-	if b := f.bundles.get(refKey{repo.ID, ref}, f.maxListedAge()/4); b != nil {
-		return b.tip
+// bundleFor returns a ref's bundle, which may be empty, if this node has one with that tip.
+func (f *Fetcher) bundleFor(repo *cluster.Repo, ref string, tip object.ID) *bundle {
+	if b := f.bundle(repo, ref); b != nil && b.tip == tip {
+		return b
 	}
-	return object.ID{}
+	return nil
 }
 
 func (f *Fetcher) bundle(repo *cluster.Repo, ref string) *bundle {
-	return f.bundles.get(refKey{repo.ID, ref}, f.maxListedAge())
+	return f.bundles.get(refKey{eraOf(repo), ref}, f.maxListedAge())
 }
 
 // ServeBundle answers a fetch command of version 2 from a bundle, if this node has one that fits, and reports
@@ -189,7 +205,10 @@ func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request)
 	if len(args.Wants) != 1 {
 		return false
 	}
-	b := f.bundle(request.Repo, f.namedRef(request.Repo, args.Wants[0]))
+	b := f.awaited.take(tipKey{eraOf(request.Repo), args.Wants[0]}, min(awaitedTTL, f.store.RefDB.Grace()/2))
+	if b == nil {
+		b = f.bundle(request.Repo, f.namedRef(request.Repo, args.Wants[0]))
+	}
 	if b == nil || !b.fits(args) || needsOffsets(args) {
 		return false
 	}
@@ -217,7 +236,7 @@ func (b *bundle) fits(args *protocol.FetchRequest) bool {
 	has := func(id object.ID) bool { return slices.Contains(args.Haves, id) }
 	lacks := func(id object.ID) bool { return !has(id) }
 	whole := args.Filter == "" && len(args.Shallows) == 0 && !args.Deepens()
-	wantsIt := args.Wants[0] == b.tip && whole
+	wantsIt := b.leadsTo(args.Wants[0]) && whole
 	takesItNow := args.ThinPack && (args.Done || !args.WaitForDone)
 	if !wantsIt || !takesItNow || len(args.Haves) > maxHaves {
 		return false

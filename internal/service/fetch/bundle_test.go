@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // listByName does what a listing by name does, at the gateway and at the shard.
@@ -221,4 +223,71 @@ func TestABundleOutlastsThoseThatCameWhileItsListingWaited(t *testing.T) {
 			t.Error("the bundle was gone")
 		}
 	})
+}
+
+// pushAndList returns the request of a client that lacks only the push.
+func (w *world) pushAndList(ref string, listings int) protocol.FetchRequest {
+	base := w.edit(trunk, "a", 0)
+	tip := w.commit(ref, pushtest.Files{"b": "1"}, base)
+	for range listings {
+		w.listByName(ref)
+	}
+	return protocol.FetchRequest{Wants: []object.ID{tip}, Haves: []object.ID{base}, ThinPack: true}
+}
+
+func TestABundleAwaitsEachFetchThatWasListedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.SetGrace(time.Hour)
+		args := w.pushAndList(topic, 2)
+		w.edit(topic, "b", 2)
+		w.listByName(topic)
+		w.fetcher.CrowdOutBundles()
+		time.Sleep(20 * time.Second)
+		for fetch := range 3 {
+			if wasSent := w.askBundle(args) != nil; wasSent != (fetch < 2) {
+				t.Errorf("after two listings, fetch %d was sent the bundle: %v", fetch+1, wasSent)
+			}
+		}
+	})
+}
+
+func TestNothingThatWasListedOutlastsAPurge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.SetGrace(time.Hour)
+		args := w.pushAndList(topic, 1)
+		w.Repo.Purges++
+		if w.askBundle(args) != nil {
+			t.Error("the bundle was sent")
+		}
+	})
+}
+
+// member is the ref store on a node that has a copy of the shard.
+type member struct{ *refstore.Memory }
+
+func (m member) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
+	return m.Read(context.Background(), refstore.Query{Key: key})[0].Entry, true
+}
+
+func TestALeaderReadsNoRecordForAFetchByIDOfAFreshPush(t *testing.T) {
+	for age, wantsBundle := range map[time.Duration]bool{time.Second: true, 5 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.SetGrace(time.Hour)
+			args := w.pushAndList(topic, 0)
+			time.Sleep(age)
+			w.fetcher = fetch.New(w.Gateway(member{w.Refs}, w.Packs).Store, fetch.Config{})
+			w.fetcher.PrepareUnlisted(t.Context(), w.Repo, refdb.Tip{Ref: topic, ID: args.Wants[0]})
+			reads := w.Refs.Counts().Reads
+			if wasSent := w.askBundle(args) != nil; wasSent != wantsBundle {
+				t.Errorf("%v after the push, a bundle was sent: %v", age, wasSent)
+			}
+			args.Done = true
+			if _, err := w.ask(&args); err != nil || (w.Refs.Counts().Reads == reads) != wantsBundle {
+				t.Errorf("%v after the push, a plan made %d reads: %v", age, w.Refs.Counts().Reads-reads, err)
+			}
+		})
+	}
 }

@@ -100,6 +100,7 @@ type Fetcher struct {
 	named    datedCache[tipKey, string]
 	records  datedCache[tipKey, *refdb.Record]
 	bundles  datedCache[refKey, *bundle]
+	awaited  *awaitedBundles
 
 	linkKey    func() []byte
 	packOrigin string
@@ -123,6 +124,7 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		named:    datedCache[tipKey, string]{most: recent.Bounds{Age: namedTTL, Entries: maxNamed}},
 		records:  datedCache[tipKey, *refdb.Record]{most: recent.Bounds{Age: listedTTL, Entries: maxListedRecords}},
 		bundles:  datedCache[refKey, *bundle]{most: recent.Bounds{Age: listedTTL, Bytes: maxBundledBytes}},
+		awaited:  newAwaitedBundles(),
 		linkKey:  config.LinkKey, packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),

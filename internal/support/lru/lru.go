@@ -65,6 +65,15 @@ func (c *Cache[K, V]) Remove(key K) {
 	c.values.Remove(key)
 }
 
+// RemoveOldestWhile drops values, the least recently used first, until it comes to one that is not stale.
+func (c *Cache[K, V]) RemoveOldestWhile(isStale func(V) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, value, ok := c.values.GetOldest(); ok && isStale(value); _, value, ok = c.values.GetOldest() {
+		c.values.RemoveOldest()
+	}
+}
+
 // Len returns the number of values.
 func (c *Cache[K, V]) Len() int {
 	c.mu.Lock()
