@@ -37,7 +37,7 @@ func fingerprintOf(name packstore.Name) uint64 {
 
 // indexEdit is one atomic change of the index. Only an indexed batch can fail to grow, and its batch is not one.
 type indexEdit struct {
-	db          *pebble.DB
+	disk        *Disk
 	batch       *pebble.Batch
 	fingerprint uint64
 }
@@ -46,7 +46,7 @@ type indexEdit struct {
 func (d *Disk) editIndex(change func(*indexEdit)) error {
 	d.editing.Lock()
 	defer d.editing.Unlock()
-	edit := indexEdit{db: d.db, batch: d.db.NewBatch(), fingerprint: d.fingerprint}
+	edit := indexEdit{disk: d, batch: d.db.NewBatch(), fingerprint: d.fingerprint}
 	defer edit.batch.Close()
 	change(&edit)
 	var value wire.Writer
@@ -60,8 +60,7 @@ func (d *Disk) editIndex(change func(*indexEdit)) error {
 }
 
 func (edit *indexEdit) set(e entry) {
-	if _, closer, err := edit.db.Get(indexKey(e.Name)); err == nil {
-		closer.Close()
+	if _, ok := edit.disk.find(e.Name); ok {
 		edit.fingerprint -= fingerprintOf(e.Name)
 	}
 	edit.add(e)
@@ -69,6 +68,7 @@ func (edit *indexEdit) set(e entry) {
 
 // add is set for a name that has no entry.
 func (edit *indexEdit) add(e entry) {
+	edit.disk.newest.add(e.Name)
 	edit.fingerprint += fingerprintOf(e.Name)
 	_ = edit.batch.Set(indexKey(e.Name), e.encode(), nil)
 }
@@ -102,6 +102,7 @@ func (d *Disk) audit() error {
 	if err := slots.Wait(); err != nil {
 		return err
 	}
+	d.newest.complete(a.latest)
 	if a.marked > 0 {
 		slog.Error("some packs' files are missing or cut short; they will be fetched from other nodes", "packs", a.marked)
 		d.scrubSoon() // Others may have kept their length, and lost their contents.
@@ -122,15 +123,18 @@ type auditor struct {
 	mu sync.Mutex
 	// found is the fingerprint of the entries that are there.
 	found  uint64
+	latest cluster.Epoch
 	marked int
 }
 
 func (a *auditor) checkSlot(slot cluster.Slot) (failure error) {
 	var found uint64
 	var packs, bytes int64
+	var latest cluster.Epoch
 	var misfits []entry
 	err := a.walk(indexKey(packstore.Name{Slot: slot}), indexKey(packstore.Name{Slot: slot + 1}), func(e entry) bool {
 		found, packs, bytes = found+fingerprintOf(e.Name), packs+1, bytes+e.Size
+		latest = max(latest, e.Name.Epoch)
 		if !e.Damaged && !a.fits(e) {
 			misfits = append(misfits, e)
 		}
@@ -141,7 +145,7 @@ func (a *auditor) checkSlot(slot cluster.Slot) (failure error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.found, a.marked = a.found+found, a.marked+len(misfits)
+	a.found, a.latest, a.marked = a.found+found, max(a.latest, latest), a.marked+len(misfits)
 	a.account(packs, bytes)
 	for _, e := range misfits {
 		if e.small() && !a.indexLost.Load() {

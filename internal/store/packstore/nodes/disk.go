@@ -46,6 +46,7 @@ type Disk struct {
 	// editing puts the changes of the index in one order, and guards its fingerprint.
 	editing     sync.Mutex
 	fingerprint uint64
+	newest      newest
 
 	// changing is held to replace, mark, move or delete a copy. A first write needs no lock.
 	changing sync.Mutex

@@ -59,6 +59,9 @@ func (d *Disk) putAll(packs []segments.Record) (stored []packstore.Name) {
 
 // find is stat without the cost of a message for the usual miss. An entry that cannot be read counts as absent.
 func (d *Disk) find(name packstore.Name) (held Copy, ok bool) {
+	if d.newest.rulesOut(name) {
+		return Copy{}, false
+	}
 	key := indexKey(name)
 	value, closer, err := d.db.Get(key)
 	if err != nil {
@@ -143,7 +146,8 @@ func (d *Disk) openSegments() error {
 	if !known {
 		indexed = end
 	}
-	if _, err := os.Stat(d.path(lostFile)); err == nil || !known {
+	hasSegments := end.Segment > 1 // A new disk's salvage would only bring back the first packs to be deleted.
+	if _, err := os.Stat(d.path(lostFile)); err == nil || !known && hasSegments {
 		if err := d.noteIndexLost(); err != nil {
 			return err
 		}
