@@ -8,19 +8,23 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 )
 
 // Options returns those to begin with. Pebble ends the process at a damaged block unless they are given a listener for that.
 func Options() *pebble.Options {
-	return &pebble.Options{
+	o := &pebble.Options{
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		FS:                    pebbleFS{vfs.Default},
 		Logger:                pebbleLog{rate.NewLimiter(rate.Every(time.Second), errorsAtOnce)},
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 1000,
 	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // Pebble would build those, and never look at them.
+	return o
 }
 
 // After errorsAtOnce, a database logs one error a second. Pebble repeats a failed compaction without a pause.

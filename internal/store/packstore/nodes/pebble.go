@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"coppice.dev/coppice/internal/store/pebbledb"
 )
@@ -25,7 +24,6 @@ func (d *Disk) pebbleOptions() *pebble.Options {
 	o.MemTableSize, o.MemTableStopWritesThreshold = memTableBytes, 4
 	o.CacheSize = blockCacheBytes + 2*memTableBytes // Pebble charges its memtables to the cache.
 	o.WALMinSyncInterval = func() time.Duration { return minSyncInterval }
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Names are mostly hashes.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o

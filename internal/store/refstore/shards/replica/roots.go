@@ -124,14 +124,10 @@ func (l *lineReader) startQueued(ctx context.Context) error {
 	return nil
 }
 
-func readHolders(v snapshot, view *tables.View, jobs map[lineKey]*lineJob) error {
+func readHolders(v snapshot, view *tables.View, jobs map[lineKey]*lineJob) (err error) {
 	for _, job := range jobs {
-		if key, held := view.Holder(job.places[0]); held {
-			e, err := v.state(key)
-			if err != nil {
-				return err
-			}
-			job.holder = &e
+		if job.holder, err = view.Holder(job.places[0], v.state); err != nil {
+			return err
 		}
 	}
 	return nil

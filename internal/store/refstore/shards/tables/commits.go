@@ -39,7 +39,7 @@ func keyOfStep(step uint64) []byte { return binary.BigEndian.AppendUint64(nil, s
 func keyOfPosition(position uint32) []byte { return binary.BigEndian.AppendUint32(nil, position) }
 
 // enqueue queues the line of a row, if it is a holder's.
-func (db *DB) enqueue(b batch, row string) {
+func (db *DB) enqueue(b batch, row string, stillHolds bool) {
 	if row[0] != holderRow {
 		return
 	}
@@ -47,6 +47,11 @@ func (db *DB) enqueue(b batch, row string) {
 	key, _ := proto.DecodeKey(holder)
 	ref, _, _ := strings.Cut(key.Name, "\x00")
 	b.set(rowOf(queueRow, keyOfStep(db.Cursor.Step+1), line), []byte(ref))
+	if stillHolds {
+		db.holders.put(line, key, len(key.Name))
+	} else {
+		db.holders.take(line)
+	}
 }
 
 // Queued is a line whose entry was changed by some step of the cursor.
@@ -88,12 +93,20 @@ func (v *View) Oldest() uint64 {
 	return oldest
 }
 
-// Holder returns the key of the entry that holds a queued line, if any does.
-func (v *View) Holder(q Queued) (refstore.Key, bool) {
-	for row := range v.scan(holderRow, nil, q.lineKey()) {
-		return proto.DecodeKey(row[lineKeyBytes:])
+// Holder returns the entry that holds a queued line, or nil if none does. It is given the shard's entries as of the View's cursor.
+func (v *View) Holder(q Queued, entry func(refstore.Key) (refstore.Entry, error)) (*refstore.Entry, error) {
+	if key, ok := v.db.holders.take(q.lineKey()); ok {
+		e, err := entry(key)
+		if id, _, held := v.db.schema.Roots.LineOf(e); err == nil && held && id == q.ID { // The View may be older than that.
+			return &e, nil
+		}
 	}
-	return refstore.Key{}, false
+	for row := range v.scan(holderRow, nil, q.lineKey()) {
+		key, _ := proto.DecodeKey(row[lineKeyBytes:])
+		e, err := entry(key)
+		return &e, err
+	}
+	return nil, nil
 }
 
 // Read files the roots of a queued line that are new, removes those that are gone, and gives up some of its places in
@@ -101,28 +114,26 @@ func (v *View) Holder(q Queued) (refstore.Key, bool) {
 // Calls for one line must take turns, in the order of their Views.
 func (db *DB) Read(ctx context.Context, places []Queued, holder *refstore.Entry) error {
 	q := places[0]
-	progress := rowOf(throughRow, q.lineKey())
-	stored, err := db.get(progress)
+	b := batch{db.pebble.NewBatch()}
+	defer b.Close()
+	var last uint32
+	if holder != nil {
+		_, last, _ = db.schema.Roots.LineOf(*holder)
+	}
+	through, err := db.cutBack(b, q, last)
 	if err != nil {
 		return err
 	}
-	var through uint32
-	if stored != nil && holder != nil {
-		_, last, _ := db.schema.Roots.LineOf(*holder)
-		through = min(binary.BigEndian.Uint32(stored), last)
-	}
-	b := batch{db.pebble.NewBatch()}
-	defer b.Close()
-	b.set(progress, keyOfPosition(through))
-	if stored != nil {
-		if err := db.forget(b, q, through); err != nil {
-			return err
-		}
-	}
+	progress, highest := rowOf(throughRow, q.lineKey()), through
 	if holder == nil {
 		b.remove(progress)
 	} else {
-		through, err = db.schema.Roots.ReadRoots(ctx, *holder, through, func(root refstore.Root) error { return db.file(b, q, root) })
+		from := through
+		through, err = db.schema.Roots.ReadRoots(ctx, *holder, from, func(root refstore.Root) error {
+			highest = max(highest, root.Position)
+			db.file(b, q, root)
+			return db.commitIfLarge(b, q, from)
+		})
 		b.set(progress, keyOfPosition(through))
 	}
 	if err != nil {
@@ -131,7 +142,24 @@ func (db *DB) Read(ctx context.Context, places []Queued, holder *refstore.Entry)
 	for _, place := range places {
 		b.remove(rowOf(queueRow, keyOfStep(place.Step), q.lineKey()))
 	}
-	return cmp.Or(db.commit(b), err)
+	err = cmp.Or(db.commit(b), err)
+	if isWhole := err == nil && holder != nil && highest <= through; isWhole {
+		db.whollyRead.put(q.lineKey(), through, 0)
+	}
+	return err
+}
+
+// cutBack returns how far a line has been read, up to its last position, and removes the roots that follow.
+func (db *DB) cutBack(b batch, q Queued, last uint32) (through uint32, _ error) {
+	if through, ok := db.whollyRead.take(q.lineKey()); ok && through <= last {
+		return through, nil
+	}
+	stored, err := db.get(rowOf(throughRow, q.lineKey()))
+	if stored == nil {
+		return 0, err
+	}
+	through = min(binary.BigEndian.Uint32(stored), last)
+	return through, db.forget(b, q, through)
 }
 
 func (q Queued) rowsOf(root refstore.Root) (rows [][]byte) {
@@ -143,12 +171,11 @@ func (q Queued) rowsOf(root refstore.Root) (rows [][]byte) {
 	return rows
 }
 
-func (db *DB) file(b batch, q Queued, root refstore.Root) error {
+func (db *DB) file(b batch, q Queued, root refstore.Root) {
 	for _, row := range q.rowsOf(root) {
 		b.set(row, []byte(q.Ref))
 	}
 	b.set(rowOf(placeRow, q.lineKey(), keyOfPosition(root.Position)), rowOf(byte(len(root.ID)), root.ID, root.Tree))
-	return db.commitIfLarge(b)
 }
 
 // forget removes the roots of a line that follow a position.
@@ -159,17 +186,19 @@ func (db *DB) forget(b batch, q Queued, after uint32) (err error) {
 		for _, row := range append(q.rowsOf(root), rowOf(placeRow, place)) {
 			b.remove(row)
 		}
-		if err = db.commitIfLarge(b); err != nil {
+		if err = db.commitIfLarge(b, q, after); err != nil {
 			break
 		}
 	}
 	return cmp.Or(v.Close(), err)
 }
 
-func (db *DB) commitIfLarge(b batch) error {
+// commitIfLarge ends a batch in the middle of a line, whose rows are right up to some position.
+func (db *DB) commitIfLarge(b batch, q Queued, through uint32) error {
 	if b.Len() < readBatchBytes {
 		return nil
 	}
+	b.set(rowOf(throughRow, q.lineKey()), keyOfPosition(through))
 	return db.commit(b)
 }
 

@@ -14,12 +14,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/pebbledb"
@@ -36,6 +36,11 @@ const (
 	memTableBytes, blockCacheBytes = 8 << 20, 16 << 20
 	// maxMemTables is generous so that the census, which deletion needs, goes on while a full disk takes no flush.
 	maxMemTables = 16
+	// The keys are mostly hashes, so each compaction rewrites all of the level below, and takes a core for a second. So it waits for
+	// many flushes. Each member draws its own number of those, or a whole cluster would compact at once.
+	minFlushesPerCompaction, maxFlushesPerCompaction = 10, 16
+	// Tables of up to oneLevelBytes have one level below the flushes. A second would have Pebble compact sooner.
+	oneLevelBytes = 256 << 20
 )
 
 // The first byte of a key says what follows.
@@ -100,6 +105,11 @@ type DB struct {
 	// queueFrom is no later than any step in the queue. Before it are only tombstones, which are slow to pass.
 	queueFrom     atomic.Uint64
 	damaged, full atomic.Bool
+	// sources has the values of some source rows, by their entries' keys.
+	sources lately[[]byte]
+	// By the keys of lines: the likely holders of some that are queued, and the last position of some that have no rows beyond it.
+	holders    lately[refstore.Key]
+	whollyRead lately[uint32]
 }
 
 // Open opens the tables in a folder, or makes empty ones.
@@ -108,8 +118,8 @@ func Open(dir string, schema Schema) (_ *DB, err error) {
 	o := pebbledb.Options()
 	o.DisableWAL, o.MemTableSize, o.MemTableStopWritesThreshold = true, memTableBytes, maxMemTables
 	o.CacheSize = blockCacheBytes + 2*memTableBytes // Pebble charges its memtables to the cache.
-	o.L0CompactionThreshold = 8                     // The keys are mostly hashes, so each compaction rewrites all of the level below.
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.L0CompactionThreshold = 2 * (minFlushesPerCompaction + rand.N(maxFlushesPerCompaction-minFlushesPerCompaction+1))
+	o.LBaseMaxBytes = oneLevelBytes
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(pebble.DataCorruptionInfo) { db.Distrust() },
 		CompactionEnd:  func(compaction pebble.CompactionInfo) { db.note(compaction.Err) },
@@ -211,40 +221,46 @@ func (db *DB) Update(states []State, to Cursor) error {
 	for _, s := range states {
 		db.replace(b, before, s)
 	}
-	if err := before.Close(); err != nil {
-		return err
-	}
 	to.Step = db.Cursor.Step + 1
 	b.set([]byte{cursorRow}, to.encode())
-	err := db.commit(b)
+	err := before.Close()
 	if err == nil {
-		db.Cursor = to
+		err = db.commit(b)
 	}
-	return err
+	if err != nil {
+		db.sources.clear() // It has run ahead of the rows.
+		return err
+	}
+	db.Cursor = to
+	return nil
 }
 
 func (db *DB) replace(b batch, before *View, s State) {
 	key := proto.EncodeKey(s.Key)
 	source := append([]byte{sourceRow}, key...)
 	var old, fresh []string
-	if !s.IsNew {
+	if stored, ok := db.sources.take(key); ok {
+		old = decodeSource(stored)
+	} else if !s.IsNew {
 		old = decodeSource(before.get(source))
 	}
 	if s.Rev == 0 {
 		b.remove(source)
 	} else {
 		fresh = db.schema.rows(key, s.Entry)
-		b.set(source, encodeSource(s.Rev, fresh))
+		stored := encodeSource(s.Rev, fresh)
+		b.set(source, stored)
+		db.sources.put(key, stored, cap(stored))
 	}
 	for row := range without(old, fresh) {
 		b.remove([]byte(row))
-		db.enqueue(b, row)
+		db.enqueue(b, row, false)
 	}
 	for row := range without(fresh, old) {
 		b.set([]byte(row), nil)
 	}
 	for _, row := range fresh {
-		db.enqueue(b, row)
+		db.enqueue(b, row, true)
 	}
 }
 
@@ -276,7 +292,12 @@ func without(rows, others []string) iter.Seq[string] {
 	}
 }
 
-func encodeSource(rev int64, rows []string) (w wire.Writer) {
+func encodeSource(rev int64, rows []string) wire.Writer {
+	size := 2 * binary.MaxVarintLen64
+	for _, row := range rows {
+		size += binary.MaxVarintLen16 + len(row)
+	}
+	w := make(wire.Writer, 0, size)
 	w.Int(rev)
 	w.Uint(uint64(len(rows)))
 	for _, row := range rows {

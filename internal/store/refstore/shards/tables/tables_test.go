@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,4 +72,37 @@ func TestTablesWhoseFolderIsLostAreDamaged(t *testing.T) {
 			t.Fatal("they cannot be saved, and are still trusted")
 		}
 	}
+}
+
+func TestABranchThatChangesAgainIsNotSearchedFor(t *testing.T) {
+	db, err := Open(t.TempDir(), Schema{Labels: branches{}.labels, Holdings: branches{}.holdings, Roots: branches{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	e := refstore.Entry{Key: refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: "refs/heads/x"}}
+	// moveTo returns how many files it searched.
+	moveTo := func(pushes byte) int64 {
+		<-db.Save()
+		e.Value = []byte{0, 0, 0, 1, 0, 0, 0, pushes}
+		id, _, _ := branches{}.LineOf(e)
+		q := Queued{Step: db.Cursor.Step + 1, Repo: 1, Line: refstore.Line{Ref: e.Key.Name, ID: id}}
+		before, rev := db.pebble.Metrics().Filter, db.Cursor.Rev+1
+		if err := errors.Join(db.Update([]State{{Entry: e, Rev: rev}}, Cursor{Rev: rev}), db.Read(t.Context(), []Queued{q}, &e)); err != nil {
+			t.Fatal(err)
+		}
+		after, view := db.pebble.Metrics().Filter, db.View()
+		roots, _ := view.Find(refstore.RootQuery{Repo: 1}, nil, 100)
+		packs := slices.Collect(view.Census()(nil, nil))
+		if err := view.Close(); err != nil || len(roots) != int(pushes) || len(packs) != int(pushes) {
+			t.Errorf("a branch of %d pushes has %d roots and %d packs: %v", pushes, len(roots), len(packs), err)
+		}
+		return after.Hits + after.Misses - before.Hits - before.Misses
+	}
+	moveTo(1)
+	if searched := moveTo(5); searched > 0 {
+		t.Errorf("its second push searched %d files", searched)
+	}
+	moveTo(2)
+	moveTo(3)
 }
