@@ -86,19 +86,16 @@ func (f *Fetcher) AttachLastPush(ctx context.Context, e refstore.Entry, held str
 		return b.encoded
 	}
 	record, err := refdb.Decode(e)
-	if err != nil {
+	if err != nil || !isBundled(record) {
 		return nil
 	}
+	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
+	defer spent.End()
 	return f.bundleLastPush(ctx, repo, record, time.Now()).encoded
 }
 
 // bundleLastPush makes and keeps the bundle of a record that was current at some moment. It is empty if there is to be none.
 func (f *Fetcher) bundleLastPush(ctx context.Context, repo *cluster.Repo, record *refdb.Record, asOf time.Time) *bundle {
-	if !isBundled(record) {
-		return noBundle
-	}
-	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
-	defer spent.End()
 	pack := packBuffers.Get().(*bytes.Buffer)
 	defer packBuffers.Put(pack)
 	b, err := f.makeBundle(ctx, repo, record, pack)

@@ -98,7 +98,7 @@ func (f *Fetcher) PrepareUnlisted(ctx context.Context, repo *cluster.Repo, tip r
 	if age := max(clock.Since(record.Time), 0); age < f.maxListedAge() {
 		pushed := time.Now().Add(-age)
 		f.records.put(tipKey{eraOf(repo), tip.ID}, record, 0, pushed)
-		if f.bundleFor(repo, tip.Ref, tip.ID) == nil {
+		if isBundled(record) && f.bundleFor(repo, tip.Ref, tip.ID) == nil {
 			f.bundleLastPush(ctx, repo, record, pushed)
 		}
 	}
