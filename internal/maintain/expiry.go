@@ -25,9 +25,12 @@ func (s *shardOwner) expireRefs(ctx context.Context) (time.Duration, error) {
 		return pace.tick(), nil
 	}
 	var due findings[*refdb.Record]
-	refs := 0
+	refs, stroll := 0, newStroll(s.shards())
 	_, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindRef, func(e refstore.Entry) error {
 		refs++
+		if due.total < maxFindings/2 { // or else it is behind
+			stroll.step(ctx)
+		}
 		if repo := repos[e.Key.Repo]; repo != nil {
 			// A record that cannot be read is left alone here, and reported by the shard scan.
 			if r, err := refdb.Decode(e); err == nil && expired(repo, r) {
@@ -39,7 +42,7 @@ func (s *shardOwner) expireRefs(ctx context.Context) (time.Duration, error) {
 	if each(ctx, "expire", due.items, s.expire) > maxFindings/2 {
 		return 0, err
 	}
-	return pace.rest(refs, s.shards()), err
+	return pace.rest(refs, s.shards()) - stroll.rested, err
 }
 
 // expired reports whether a ref has outlived its rule's time to live. That begins afresh when a hidden repository is served,

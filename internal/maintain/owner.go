@@ -16,8 +16,8 @@ import (
 type shardOwner struct {
 	*Worker
 	shard cluster.ShardID
-	// scanning keeps pins from being removed in the middle of a scan, which would take their packs for
-	// orphans and delete them a second time. A scan takes all of it, and a batch of removals one part.
+	// scanning keeps pins from being removed between a scan's inventory and its moment. It would take their packs for
+	// orphans, and delete them a second time. A scan takes all of it, and a batch of removals one part.
 	scanning *semaphore.Weighted
 	// inBucket is set if it is part of a bucketOwner.
 	inBucket bool
@@ -56,12 +56,14 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 	var sum totals
 	var failure error
 	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
+	stroll := newStroll(s.shards())
 	var large movables
 	var forBucket []*refdb.Record
 	for slots := s.slots(state); len(slots) > 0; {
 		scan, err := s.scanSlots(ctx, ids, slots, func(scan *shardScan, r *refdb.Record) {
 			s.examineLine(scan, r)
 			large.add(scan, r)
+			stroll.step(ctx)
 		})
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
@@ -83,7 +85,7 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 	if first { // It has only now learned whom to ask.
 		return pace.tick(), failure
 	}
-	return pace.rest(sum.scanned, s.shards()), failure
+	return pace.rest(sum.scanned, s.shards()) - stroll.rested, failure
 }
 
 // actOn does what a scan found to do besides repairs.

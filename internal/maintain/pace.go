@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	scannedPerSecond, scannedPerShardSecond = 20_000, 2_000
 	// A shard scan gives way to requests after so many records.
 	recordsPerYield = 4096
+	// A scan pauses no more after maxStroll, since its shard keeps all history meanwhile.
+	maxStroll = 90 * time.Second
 	// scannedPerNode is what it counts as to ask a node, which in a large cluster takes a new connection.
 	scannedPerNode = 100
 	// sideBySide is how many small tasks of one scan are under way at a time. They mostly wait, and
@@ -48,8 +51,35 @@ func (p pace) watermarkLag() time.Duration {
 
 // rest is how long to wait after scanning some items in one of so many shards.
 func (p pace) rest(items, shards int) time.Duration {
-	perItem := min(time.Duration(shards)*time.Second/scannedPerSecond, time.Second/scannedPerShardSecond)
-	return max(p.tick(), time.Duration(items)*perItem)
+	return max(p.tick(), time.Duration(items)*restPerItem(shards))
+}
+
+func restPerItem(shards int) time.Duration {
+	return min(time.Duration(shards)*time.Second/scannedPerSecond, time.Second/scannedPerShardSecond)
+}
+
+// A stroll has a scan that no one waits for take half of its rest along the way. At full speed it would take a core or two
+// from a machine for seconds, and from every machine at once. The zero stroll never pauses.
+type stroll struct {
+	perRecord time.Duration
+	began     time.Time
+	records   int
+	rested    time.Duration
+}
+
+func newStroll(shards int) stroll {
+	return stroll{perRecord: restPerItem(shards) / 2, began: time.Now()}
+}
+
+// step is called for each record, by one goroutine at a time.
+func (s *stroll) step(ctx context.Context) {
+	if s.records++; s.records%recordsPerYield != 0 || s.perRecord == 0 {
+		return
+	}
+	if early := min(time.Duration(s.records)*s.perRecord, maxStroll) - time.Since(s.began); early > 0 {
+		wait.For(ctx, early)
+		s.rested += early
+	}
 }
 
 // repeat does a task until ctx ends, and waits in between for as long as the task says, or until the grace period changes.

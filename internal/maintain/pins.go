@@ -37,7 +37,7 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 		return leasesTake, nil
 	}
 	var due findings[*refdb.Record]
-	logs, leases := newLogWork(s.Catalog.State()), s.readLeases()
+	logs, leases, stroll := newLogWork(s.Catalog.State()), s.readLeases(), newStroll(s.shards())
 	watermarks, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindPin, func(e refstore.Entry) error {
 		// A pin that cannot be read is left alone here, and reported by the scan.
 		r, err := refdb.Decode(e)
@@ -45,7 +45,10 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 			return nil
 		}
 		pins++
-		if err == nil && pace.served(r) && s.needsBucket(r) == s.inBucket && !isBeingRead(ctx, leases, r) {
+		if due.total < maxFindings/2 { // or else it is behind
+			stroll.step(ctx)
+		}
+		if err == nil && pace.served(r, stroll.rested) && s.needsBucket(r) == s.inBucket && !isBeingRead(ctx, leases, r) {
 			due.add(r)
 		}
 		return nil
@@ -115,12 +118,14 @@ func (s *shardOwner) reclaimBetweenScans(ctx context.Context, grace time.Duratio
 	return int(removed.Load())
 }
 
-// served reports whether a pin has been kept for long enough. Shared lines are left to retirement.
-func (p pace) served(r *refdb.Record) bool {
+// served reports whether a pin had been kept for long enough a while ago, when the leases may have been read. Shared lines are left
+// to retirement.
+func (p pace) served(r *refdb.Record, ago time.Duration) bool {
+	age := clock.Since(r.Time) - ago
 	if r.Kind.IsLease() {
-		return clock.Since(r.Time) >= p.watermarkLag()
+		return age >= p.watermarkLag()
 	}
-	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
+	return age >= p.grace && (r.Line == nil || !r.Line.Shared())
 }
 
 // unrepeatable reports whether the watermark has taken over a pin's job of stopping a late send of the

@@ -215,7 +215,7 @@ func (p *rebuildPass) dropSilentLease(ctx context.Context, h refstore.Holding) e
 	if err := cmp.Or(found.Err, err); err != nil {
 		return err
 	}
-	if lease.Kind == refdb.WriteLease && eager.served(lease) {
+	if lease.Kind == refdb.WriteLease && eager.served(lease, 0) {
 		return p.RefDB.Remove(ctx, lease)
 	}
 	return nil

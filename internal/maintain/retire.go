@@ -33,6 +33,7 @@ type retirement struct {
 	epoch  cluster.Epoch
 	// hidden is how many lines the last round began to hide.
 	hidden int
+	stroll stroll
 	// forfeited is set in an early retirement, which leaves markers alone. It says which shared lines' grace is cut short.
 	forfeited func(*refdb.Record) bool
 	// removals are those of earlier rounds, which go on beside later ones.
@@ -78,19 +79,24 @@ func directoryHash(repo cluster.RepoID, name string) uint64 {
 
 func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	pace := t.pace()
+	if t.stroll = newStroll(1); t.isBehind() {
+		t.stroll = stroll{}
+	}
 	u, err := t.scan(ctx)
 	// History must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
-	rest := max(pace.rest(u.records, 1), pace.grace/4)
+	rest := max(pace.rest(u.records, 1), pace.grace/4) - t.stroll.rested
 	if err != nil {
 		return rest, err
 	}
 	scanned := time.Now()
 	err = t.actOn(ctx, u)
-	if t.hidden > maxFindings/2 {
+	if t.isBehind() {
 		return 0, err
 	}
 	return rest - time.Since(scanned), err
 }
+
+func (t *retirement) isBehind() bool { return t.hidden > maxFindings/2 }
 
 func (t *retirement) actOn(ctx context.Context, u *uses) error {
 	if len(t.marked) > 0 && t.anyMayHaveForked(ctx) {
@@ -114,6 +120,7 @@ func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 		if !partial[r.Key.Repo] && r.Key.Repo <= state.LastRepo {
 			u.add(r)
 			u.copies.add(t.ObjectDB.RefDB, r)
+			t.stroll.step(ctx)
 		}
 		return nil
 	})

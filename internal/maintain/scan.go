@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -48,8 +49,12 @@ func (s *shardOwner) scanSlots(
 	if err := s.scanning.Acquire(ctx, sideBySide); err != nil {
 		return nil, err
 	}
-	defer s.scanning.Release(sideBySide)
-	scan, err = s.scanAgainst(ctx, s.shard, s.takeInventory(ctx, ids, slots, s.inBucket), examineLine)
+	release := sync.OnceFunc(func() { s.scanning.Release(sideBySide) })
+	defer release()
+	scan, err = s.scanAgainst(ctx, s.shard, s.takeInventory(ctx, ids, slots, s.inBucket), func(scan *shardScan, r *refdb.Record) {
+		release() // The scan's moment has passed.
+		examineLine(scan, r)
+	})
 	// The shard has stepped over the keys of its other slots too, which counts towards the pace.
 	covered := len(scan.inventory.slots)
 	scan.records = scan.records * max(len(s.slots(scan.state)), covered) / max(covered, 1)

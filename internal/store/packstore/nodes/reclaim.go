@@ -28,6 +28,8 @@ const (
 	maxMovingPacks = 1 << 18
 	// moveBytes are moved to an fsync, which pushes share.
 	moveBytes = 512 << 10
+	// A node that is busy and has room to spare rests after each. That still frees 200 MiB a second.
+	moveRest = 20 * time.Millisecond
 )
 
 var minReclaimBytes = limit.Of[int64](1<<20, 16<<10)
@@ -114,12 +116,16 @@ func (d *Disk) reclaim(ctx context.Context, livePercent int64) error {
 	}
 	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.livePercent() > livePercent })
 	slices.SortFunc(sparse, func(a, b tally) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
+	var rest time.Duration
+	if livePercent == sparseWhenBusyPercent {
+		rest = moveRest
+	}
 	for len(sparse) > 0 {
 		n, packs := 0, int64(0)
 		for ; n < len(sparse) && packs < maxMovingPacks; n++ {
 			packs += sparse[n].packs
 		}
-		if err := d.clear(ctx, sparse[:n]); err != nil {
+		if err := d.clear(ctx, sparse[:n], rest); err != nil {
 			return err
 		}
 		sparse = sparse[n:]
@@ -149,7 +155,7 @@ func (d *Disk) tallySegments(ctx context.Context) ([]tally, error) {
 }
 
 // clear empties some segments and removes them.
-func (d *Disk) clear(ctx context.Context, sparse []tally) error {
+func (d *Disk) clear(ctx context.Context, sparse []tally, rest time.Duration) error {
 	left := map[uint64][]entry{}
 	for _, t := range sparse {
 		left[t.Number] = make([]entry, 0, t.packs)
@@ -163,7 +169,7 @@ func (d *Disk) clear(ctx context.Context, sparse []tally) error {
 		return err
 	}
 	for _, t := range sparse {
-		emptied, err := d.moveOut(ctx, left[t.Number])
+		emptied, err := d.moveOut(ctx, left[t.Number], rest)
 		if d.indexLost.Load() {
 			return errIndexLost
 		}
@@ -182,7 +188,7 @@ func (d *Disk) clear(ctx context.Context, sparse []tally) error {
 
 // moveOut moves the packs of one segment to the newest, and reports whether that was all of them. A
 // damaged one stays until it is repaired, since its other blocks may be the last.
-func (d *Disk) moveOut(ctx context.Context, entries []entry) (emptied bool, _ error) {
+func (d *Disk) moveOut(ctx context.Context, entries []entry, rest time.Duration) (emptied bool, _ error) {
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.at.Offset, b.at.Offset) })
 	var moving []segments.Record
 	var from []segments.Place
@@ -204,6 +210,7 @@ func (d *Disk) moveOut(ctx context.Context, entries []entry) (emptied bool, _ er
 				return false, err
 			}
 			moving, from, bytes = moving[:0], from[:0], 0
+			wait.For(ctx, rest)
 		}
 	}
 	return emptied, nil
