@@ -21,9 +21,11 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/offload"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 // quotasFile has what credentials have spent, on a node that may be the tally.
@@ -71,6 +73,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		Touch:           n.refs.Touch,
 		DiskFailed:      n.diskFailed,
 		Forwarder:       forwarder,
+		Offloader:       n.startOffloader(),
 		Lander:          n.lander,
 		Fetcher:         n.fetcher.Load(),
 		SlowRequest:     n.cfg.SlowRequest,
@@ -96,6 +99,19 @@ func (n *node) startGateway(ctx context.Context) error {
 		return nil
 	}
 	return n.startSSH(gw)
+}
+
+// startOffloader returns nil on a node that serves no Git.
+func (n *node) startOffloader() *offload.Offloader {
+	if !n.cfg.Roles.Has(cluster.RoleGateway) {
+		return nil
+	}
+	n.offloader.Config = offload.Config{
+		Catalog: n.catalog, Client: n.client, Server: n.server, Self: n.cfg.Advertise,
+		Ready: func() bool { return n.unready() == "" }, Load: admit.Cores.Load,
+	}
+	n.background(n.offloader.Run)
+	return &n.offloader
 }
 
 func (n *node) startSSH(gw *gateway.Gateway) error {

@@ -29,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/offload"
 	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -61,11 +62,12 @@ type node struct {
 	// gate is set until the node knows that its cluster has stopped running an earlier release.
 	gate *upgradeGate
 
-	creds   *rpc.Credentials
-	server  *rpc.Server
-	client  *rpc.Client
-	host    *etcdgroup.Host
-	catalog *catalog.Agent
+	creds     *rpc.Credentials
+	server    *rpc.Server
+	client    *rpc.Client
+	offloader offload.Offloader
+	host      *etcdgroup.Host
+	catalog   *catalog.Agent
 
 	refs        *shards.Client
 	shardServer atomic.Pointer[replica.Server]
@@ -227,7 +229,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		return err
 	}
 	n.host.Sideloads, n.host.Fail, n.host.DiskFailed = n.sideloads, n.fail, n.diskFailed
-	n.host.NameWrite = nameWrite
+	n.host.NameWrite, n.host.Load = nameWrite, &n.offloader
 	n.onStop(n.host.Close)
 	n.onStop(n.sideloads.abandon)
 	n.catalog, err = catalog.Open(catalog.Config{

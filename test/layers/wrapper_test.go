@@ -16,6 +16,7 @@ var waysIn = map[string][]string{
 		"console.Handler",    // It has only static files.
 		"forward.Serve",      // The gateway that asks has wrapped the request.
 		"mergequeue.New",     // So has the gateway that offers a change.
+		"offload.Serve",      // The taker wraps the request.
 		"webhook.ServeRelay", // Only a worker asks, and it has made the body on its own budget.
 	},
 	`^budget\.Start$`: {
@@ -24,7 +25,10 @@ var waysIn = map[string][]string{
 		"mergequeue.spend", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
 		"webhook.startBudget", // No caller has asked for it, but what was pushed may be costly to describe.
 	},
-	`\.authenticate$`:    {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange", "gateway.authenticateLFS"},
+	`\.authenticate$`: {
+		"gateway.Serve", "gateway.serveHTTP", "gateway.exchange", "gateway.authenticateLFS",
+		"gateway.offload", // It only keeps strangers from the takers, which wrap the request.
+	},
 	`\.authenticateLFS$`: {"gateway.serveLFS"},
 }
 

@@ -41,6 +41,8 @@ type Host struct {
 	Fail func(error)
 	// DiskFailed reports whether the disk has stopped taking writes. It may be replaced before Run.
 	DiskFailed func() bool
+	// Load, if it is set before Run, moves shards off a machine that is too full.
+	Load Load
 	// NameWrite says what a key holds, and whether a user would miss a write of it. It may be replaced before Run.
 	NameWrite func(g Group, key []byte) (_ Write, matters bool)
 

@@ -241,7 +241,7 @@ func (m *Member) report() Report {
 	known := report.Membership
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Unfit: e.unfit.Load(), HasServed: m.hasServed.Load(),
-		Building: e.building.Load(),
+		Building: e.building.Load(), Offloads: m.host.Load != nil && m.host.Load.Offloads(),
 		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(), CutFrom: report.CutFrom,
 		Progress: e.progress(),
 	}

@@ -26,6 +26,10 @@ var (
 		Name: "coppice_group_slow_leaders_total",
 		Help: "Times that one of this node's members has agreed that its leader is slow, and called for an election.",
 	})
+	reliefs = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_group_full_leaders_total",
+		Help: "Times that one of this node's members has handed over the lead, because its machine was much fuller than its peers.",
+	})
 	overdueAppends = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_group_overdue_appends_total",
 		Help: "Times that one of this node's leaders has sent a spare follower its entries early, since the others were slow.",

@@ -38,6 +38,8 @@ type Report struct {
 	Unfit bool `json:",omitempty"`
 	// Building members can lead, but cannot yet answer everything. So they wait for their turn.
 	Building bool `json:",omitempty"`
+	// Offloads means that the member's node is giving work away. It too waits for its turn.
+	Offloads bool `json:",omitempty"`
 	// HasServed means that the member has served from this disk since its node started.
 	HasServed bool `json:",omitempty"`
 	Progress

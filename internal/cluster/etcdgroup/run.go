@@ -48,7 +48,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	tasks, endTasks := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	for _, task := range []func(context.Context, *engine){
-		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.yieldToPreferred,
+		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.yieldToPreferred, m.yieldWhileOverfull,
 		m.yieldToRecovery, m.leaveDamagedDisk, m.leaveFullDisk, m.reportDamagedCopies, m.noticeLostLeader, m.yieldWhileUnfit,
 	} {
 		running.Go(func() { task(tasks, e) })

@@ -38,7 +38,7 @@ func (m *Member) preferredLeader(ctx context.Context, e *engine) (MemberInfo, bo
 		return MemberInfo{}, false
 	}
 	report := Poll(ctx, m.host.client, m.group, []string{addr})[addr]
-	return preferred, report.fitToLead() && !report.Building && e.public.InStep() != nil
+	return preferred, report.hasRoomToLead() && e.public.InStep() != nil
 }
 
 // SetBuilding says whether the member's host is still deriving what a leader answers from.

@@ -88,3 +88,23 @@ func TestADeposedLeaderWhoseLogHangsNoLongerClaimsToLead(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOverfullLeaderHandsOverToAMemberWithRoomUntilItHasRoomAgain(t *testing.T) {
+	s := begin(t, 3)
+	full := s.Leader()
+	alsoFull, roomy, plan := (full+1)%3, (full+2)%3, s.Plan()
+	plan.Leader = s.Nodes[full].Addr
+	s.SetPlan(plan)
+	s.Nodes[alsoFull].Load.Offloading.Store(true)
+	s.Nodes[full].Load.Offloading.Store(true)
+	s.Nodes[full].Load.Overfull.Store(true)
+	s.Nodes[alsoFull].Load.Overfull.Store(true) // in case it wins an election
+	grouptest.Await(t, "the member with room to lead", func() bool { return s.Leader() == roomy })
+	if s.Nodes[roomy].Member.WouldYield(t.Context()) {
+		t.Error("it would hand the lead back to a node that offloads")
+	}
+	s.write(1)
+	s.Nodes[full].Load.Overfull.Store(false)
+	s.Nodes[full].Load.Offloading.Store(false)
+	grouptest.Await(t, "the preferred member to lead", func() bool { return s.Leader() == full })
+}

@@ -262,6 +262,9 @@ func (p *permits) becomeLong(ctx context.Context) error {
 	if !p.short.Swap(false) {
 		return nil
 	}
+	if p.call.Offloaded {
+		return p.call.decline()
+	}
 	if !p.pushes {
 		return p.download(ctx)
 	}

@@ -57,6 +57,8 @@ type Call struct {
 	admitted, mustTell bool
 	// vetted is set once some part of the answer may have left.
 	vetted atomic.Bool
+	// isDeclined is set once an offloaded call has been left to its own gateway.
+	isDeclined atomic.Bool
 	// vouchedFor is how long after start its answer may flow, before the node must show again that it is in touch.
 	vouchedFor atomic.Int64
 	// status is that of an answer that the work wrote for itself, if any.
@@ -83,7 +85,7 @@ func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
 		c.logIfSlow(ctx, to, "served", nil)
 		return nil
 	}
-	problem := problemFrom(err)
+	problem := problemFrom(c.unlessDeclined(err))
 	isShed := problem == errOverloaded
 	if isShed && (c.isGit() || c.isLFS()) {
 		problem = errShed

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -27,6 +28,7 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/offload"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/recipe"
 	"coppice.dev/coppice/internal/support/admit"
@@ -80,6 +82,8 @@ type Config struct {
 	DiskFailed func() bool
 	// Forwarder, if not nil, shares the work of fetches with other gateways.
 	Forwarder *forward.Forwarder
+	// Offloader, if not nil, has other gateways serve some requests while this one is the fuller.
+	Offloader *offload.Offloader
 	// Activity, if not nil, is told of each request, and each attempt to update a ref.
 	Activity *activity.Monitor
 	// SlowRequest, if not zero, is in place of DefaultSlowRequest.
@@ -96,6 +100,8 @@ type Gateway struct {
 	// forwarding limits the rate of fetches that go to the leader of a branch's shard.
 	forwarding *admit.Pacer
 	recipes    *recipe.Server
+	// offloaded counts the requests that other gateways are serving for this one.
+	offloaded atomic.Int32
 }
 
 // New returns a Gateway.
@@ -112,6 +118,7 @@ func New(config Config) *Gateway {
 		g.recipes = recipe.NewServer(g.ObjectDB.Packs, func() []byte { return g.Catalog.Keys().Links }, g.RefDB.Grace)
 	}
 	g.Forwarder.Serve(methodFetch, budget.Light, g.serveForwardedFetch)
+	g.Offloader.Serve(g.serveOffloaded)
 	return g
 }
 

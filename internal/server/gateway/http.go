@@ -30,7 +30,9 @@ const (
 func (g *Gateway) Handler(rest http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if route, ok := routeOf(r); ok {
-			g.serveHTTP(w, r, route)
+			if !g.offload(w, r, route) {
+				g.serveHTTP(w, r, route)
+			}
 		} else if strings.HasPrefix(r.URL.Path, fetch.DownloadPath) {
 			g.serveLink(w, r)
 		} else if r.URL.Path == recipe.PartsPath {
@@ -92,6 +94,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	x := g.newExchange(ctx, op, r.RemoteAddr)
 	defer x.close()
 	call := x.Call
+	call.noteOffloaded(w)
 	call.noteProxy(r.Header["X-Forwarded-For"]...)
 	call.traceparent = field(r, "Traceparent")
 	call.bodyBytes = min(max(r.ContentLength, 0), freeBufferedBytes)

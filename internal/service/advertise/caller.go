@@ -29,6 +29,9 @@ type Caller struct {
 	Address string
 	// Quota, if not nil, pays for the caller's names.
 	Quota *quota.Account
+	// Offloaded says that the answer may be lost, and the request repeated, with no sign to the client. So it must not be the
+	// only one that tells of names that are gone.
+	Offloaded bool
 
 	// isSearching says that the client will not see the listing.
 	isSearching bool

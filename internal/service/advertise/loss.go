@@ -47,6 +47,8 @@ func (v *Lister) tellOfLoss(ctx context.Context, c Caller, found owners.Recalled
 	case !slices.ContainsFunc(all, isFromBefore):
 		v.stateOfCaller(c).hasLostNames.Store(true)
 		return nil
+	case c.Offloaded:
+		return ErrOffloaded
 	}
 	if err := v.markAsTold(ctx, c, lost); err != nil {
 		return err

@@ -45,6 +45,9 @@ type ForgottenError struct{ notice string }
 
 func (e *ForgottenError) Error() string { return e.notice + " Run this command again." }
 
+// ErrOffloaded takes the place of a ForgottenError for a Caller that is Offloaded. Nothing has been forgotten.
+var ErrOffloaded = errors.New("only the client's own gateway may answer this")
+
 // latest asks for so many names of the caller's credential, and of the user name's others.
 func (c Caller) latest(own, others int) owners.NameQuery {
 	if c.Who.IsShared() {
@@ -193,6 +196,9 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 		return err
 	}
 	spare, notice, err := v.spareNames(ctx, c)
+	if err == nil && notice != "" && canFail && c.Offloaded {
+		return ErrOffloaded
+	}
 	if err == nil && (notice == "" || canFail) {
 		err = v.names.Forget(ctx, spare)
 	}
@@ -301,7 +307,7 @@ func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func
 		notice += *pending
 	}
 	return notice, func(sent bool) {
-		if !sent && notice != "" {
+		if (!sent || c.Offloaded) && notice != "" {
 			state.hasManyNames.CompareAndSwap(false, forgets)
 			return
 		}

@@ -51,6 +51,9 @@ type Gate struct {
 	running atomic.Int32
 	// requested is when the last request came, in Unix nanoseconds.
 	requested atomic.Int64
+	// These are since the last call of Load.
+	arrived atomic.Int64
+	waits   coreWaits
 }
 
 func newGate(cores int) *Gate {
@@ -75,6 +78,7 @@ func (g *Gate) Request(ctx context.Context, who Caller, stage Stage) (leave func
 		return func() {}, nil
 	}
 	g.requested.Store(time.Now().UnixNano())
+	g.arrived.Add(1)
 	if leave, err = g.enterWindow(ctx, who, stage); err != nil {
 		return nil, err
 	}
@@ -166,6 +170,7 @@ func (g *Gate) RunRounds(ctx context.Context, awaitEndOfRound func() error) erro
 		turns := g.cores * min(max(int(time.Since(began)/turnSpan), minTurns), maxTurns)
 		began = time.Now()
 		busySeconds.Add(began.Sub(asked).Seconds())
+		g.waits.addRound(began.Sub(asked), waiters(g.requests)+waiters(g.handshakes))
 		renew(g.requests, turns)
 		if waiters(g.requests) == 0 || round%2 == 0 { // Those who have shaken hands catch up.
 			renew(g.handshakes, turns/turnsPerHandshake)

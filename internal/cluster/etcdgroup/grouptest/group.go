@@ -32,12 +32,22 @@ type Node struct {
 	Member *etcdgroup.Member
 
 	Sideloads Sideloads
+	Load      Load
 	// DiskFailed is what the node says of its disk.
 	DiskFailed atomic.Bool
 	// Firewalled has the node close new connections. Those that it has go on working.
 	Firewalled atomic.Bool
 	serving    sync.WaitGroup
 }
+
+// Load is what a node says of its cores.
+type Load struct{ Offloading, Overfull atomic.Bool }
+
+// Offloads implements etcdgroup.Load.
+func (l *Load) Offloads() bool { return l.Offloading.Load() }
+
+// ClaimRelief implements etcdgroup.Load.
+func (l *Load) ClaimRelief() bool { return l.Overfull.Load() }
 
 // Group is the nodes of one group.
 type Group struct {
@@ -101,7 +111,7 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 		g.t.Fatal(err)
 	}
 	n.Host.Sideloads, n.Host.Fail = &n.Sideloads, func(err error) { g.t.Error(err) }
-	n.Host.DiskFailed = n.DiskFailed.Load
+	n.Host.DiskFailed, n.Host.Load = n.DiskFailed.Load, &n.Load
 	n.Host.Follow(func(etcdgroup.Group) etcdgroup.Plan { return g.Plan() })
 	n.Member = n.Host.Run(g.ID)
 	n.serving.Go(func() { _ = n.RPC.Serve(laggingListener{firewall{listener, &n.Firewalled}, &g.Lag}) }) // It ends when the node is stopped.

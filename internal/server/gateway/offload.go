@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/offload"
+	"coppice.dev/coppice/internal/support/lobby"
+)
+
+// A gateway that is fuller than its peers passes some of Git's short reads to one of them, as a proxy would (package offload).
+// The taker treats each as any client's request: it checks the credential, admits it, and confirms the answer. It declines what it has
+// not admitted, what proves long, and what it fails at. The first gateway then serves that itself, which is safe since a read may be repeated.
+const (
+	maxOffloadedBodyBytes = 16 << 10
+	// maxOffloaded bounds the requests that a node has handed over, with their answers (I7).
+	maxOffloaded = 512
+)
+
+// offload reports whether another gateway has served a request. Otherwise the request is as it was.
+func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) bool {
+	taker := g.Offloader.TakerOf(r.RemoteAddr)
+	if taker == "" || !isWorthOffloading(r, route) {
+		return false
+	}
+	defer g.offloaded.Add(-1)
+	var call Call
+	if g.offloaded.Add(1) > maxOffloaded || g.authenticate(&call, r) != nil || !lobby.SeatOf(r.Context()).Claim(call.Who.ID) {
+		return false
+	}
+	asked := offloadedRequest{
+		route: route, host: r.Host, isSecure: r.TLS != nil, from: r.RemoteAddr, header: flatten(r.Header), body: make([]byte, r.ContentLength),
+	}
+	n, err := io.ReadFull(r.Body, asked.body)
+	var answer offloadedAnswer
+	if err == nil {
+		var reply []byte
+		if reply, err = g.Offloader.Ask(r.Context(), taker, message.Encode(asked.fields)); err == nil {
+			err = message.Decode(reply, answer.fields)
+		}
+	}
+	if err != nil {
+		r.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.MultiReader(bytes.NewReader(asked.body[:n]), r.Body), r.Body}
+		return false
+	}
+	unflatten(answer.header, w.Header())
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(readStallLimit)) // It fails only if the write will.
+	w.WriteHeader(answer.status)
+	_, _ = w.Write(answer.body) // A client that has gone needs no answer.
+	return true
+}
+
+// isWorthOffloading leaves out a push, whose work goes to a leader in any case, and the capabilities of a fetch, which cost less
+// than a call.
+func isWorthOffloading(r *http.Request, route route) bool {
+	switch {
+	case isFromCache(r) || r.ContentLength < 0 || r.ContentLength > maxOffloadedBodyBytes:
+		return false
+	case route.advertisement:
+		return route.service == servicePush
+	}
+	return route.service == serviceFetch
+}
+
+// serveOffloaded answers a request that another gateway has handed over.
+func (g *Gateway) serveOffloaded(ctx context.Context, request []byte) ([]byte, error) {
+	var asked offloadedRequest
+	if err := message.Decode(request, asked.fields); err != nil {
+		return nil, err
+	}
+	w := &offloadedWriter{header: http.Header{}}
+	r := (&http.Request{
+		URL: new(url.URL), Host: asked.host, Header: http.Header{}, RemoteAddr: asked.from,
+		Body: io.NopCloser(bytes.NewReader(asked.body)), ContentLength: int64(len(asked.body)),
+	}).WithContext(ctx)
+	unflatten(asked.header, r.Header)
+	if asked.isSecure {
+		r.TLS = new(tls.ConnectionState)
+	}
+	g.serveHTTP(w, r, asked.route)
+	if w.reply == nil || w.call.isDeclined.Load() || !w.call.admitted || ctx.Err() != nil {
+		return nil, offload.ErrDeclined
+	}
+	return w.reply, nil
+}
+
+// noteOffloaded marks a call that serveOffloaded has made.
+func (c *Call) noteOffloaded(w http.ResponseWriter) {
+	if taken, ok := w.(*offloadedWriter); ok {
+		taken.call, c.Offloaded = c, true
+	}
+}
+
+// unlessDeclined declines an offloaded call whose failure may be this node's own. That its shards are overloaded is an answer.
+func (c *Call) unlessDeclined(err error) error {
+	if !c.Offloaded {
+		return err
+	}
+	problem := problemFrom(err)
+	if errors.Is(err, advertise.ErrOffloaded) || problem.Status >= http.StatusInternalServerError && problem != errOverloaded {
+		return c.decline()
+	}
+	return err
+}
+
+// decline ends an offloaded call, and leaves it to its own gateway.
+func (c *Call) decline() error {
+	c.isDeclined.Store(true)
+	return context.Canceled
+}
+
+// offloadedWriter takes an answer that comes whole, in one write.
+type offloadedWriter struct {
+	call   *Call
+	header http.Header
+	status int
+	reply  []byte
+}
+
+func (w *offloadedWriter) Header() http.Header    { return w.header }
+func (w *offloadedWriter) WriteHeader(status int) { w.status = status }
+func (w *offloadedWriter) Flush()                 {}
+
+// These spare http.ResponseController the making of an error.
+func (w *offloadedWriter) SetReadDeadline(time.Time) error  { return nil }
+func (w *offloadedWriter) SetWriteDeadline(time.Time) error { return nil }
+
+func (w *offloadedWriter) Write(p []byte) (int, error) {
+	if w.reply != nil || w.header.Get("Content-Length") != strconv.Itoa(len(p)) {
+		return 0, w.call.decline()
+	}
+	answer := offloadedAnswer{status: max(w.status, http.StatusOK), header: flatten(w.header), body: p}
+	const framingBytes = 32
+	w.reply = message.Append(rpc.ReplyBuffer(len(p)+len(answer.header)+framingBytes), answer.fields)
+	return len(p), nil
+}
+
+type offloadedRequest struct {
+	route              route
+	host, from, header string
+	isSecure           bool
+	body               []byte
+}
+
+func (r *offloadedRequest) fields(c *message.Codec) {
+	message.Text(c, 1, &r.route.repo)
+	message.Text(c, 2, &r.route.service)
+	message.Bool(c, 3, &r.route.advertisement)
+	message.Text(c, 4, &r.host)
+	message.Text(c, 5, &r.from)
+	message.Text(c, 6, &r.header)
+	message.Bytes(c, 7, &r.body)
+	message.Bool(c, 8, &r.isSecure)
+}
+
+type offloadedAnswer struct {
+	status int
+	header string
+	body   []byte
+}
+
+func (a *offloadedAnswer) fields(c *message.Codec) {
+	message.Int(c, 1, &a.status)
+	message.Text(c, 2, &a.header)
+	message.Bytes(c, 3, &a.body)
+}
+
+// flatten gives each name and each value a line. HTTP lets neither hold a line's end.
+func flatten(header http.Header) string {
+	var lines strings.Builder
+	lines.Grow(512)
+	for name, values := range header {
+		for _, value := range values {
+			for _, text := range [...]string{name, "\n", value, "\n"} {
+				lines.WriteString(text)
+			}
+		}
+	}
+	return lines.String()
+}
+
+func unflatten(lines string, into http.Header) {
+	texts := strings.Split(lines, "\n")
+	for i := 1; i < len(texts); i += 2 {
+		if name := texts[i-1]; into[name] == nil {
+			into[name] = texts[i : i+1 : i+1]
+		} else {
+			into[name] = append(into[name], texts[i])
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package gateway_test
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/offload"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// fullGateway is one that hands all that it can to a taker.
+type fullGateway struct {
+	*pair
+	port *rpctest.Port
+	// ownReads counts its reads of records.
+	ownReads atomic.Int64
+	// takerIsCutOff keeps the taker from vouching for a credential.
+	takerIsCutOff atomic.Bool
+}
+
+func newFullGateway(t *testing.T) *fullGateway {
+	c := pushtest.NewCluster(t)
+	f := &fullGateway{pair: &pair{Gateway: gatewaytest.New(t, c), t: t}, port: rpctest.NewPort(t)}
+	f.tip = f.First
+	credentials := rpctest.Credentials(t)
+	server, client := rpc.NewServer(credentials), rpc.NewClient(credentials, "", nil)
+	go server.Serve(f.port.Listen())
+	t.Cleanup(client.Close)
+	t.Cleanup(server.Close)
+	f.stopOwner = server.Close
+
+	node := func(c *pushtest.Cluster, server *rpc.Server, touch func(context.Context) error) *gateway.Gateway {
+		config := f.Config
+		config.Lister = advertise.New(c.Store, f.Catalog, func(cluster.ShardID) bool { return false })
+		config.Fetcher, config.Touch = fetch.New(c.Store, fetch.Config{}), touch
+		config.Offloader = &offload.Offloader{Config: offload.Config{
+			Catalog: ownerCatalog{f.Catalog, f.port.Addr}, Client: client, Server: server, Self: net.JoinHostPort("full", "1"),
+			Ready: func() bool { return true }, Load: func() (time.Duration, int) { return time.Second, 1000 },
+		}}
+		return gateway.New(config)
+	}
+	node(c, server, func(context.Context) error {
+		if f.takerIsCutOff.Load() {
+			return refstore.ErrUnavailable
+		}
+		return nil
+	})
+	full := node(c.Gateway(watchedRefs{c.Refs, func(refstore.Key) { f.ownReads.Add(1) }, &f.replica}, c.Packs), rpc.NewServer(credentials), nil)
+	go full.Offloader.Run(t.Context())
+	rpctest.Eventually(t, "it has given every share away", full.Offloader.ClaimRelief)
+	web := httptest.NewServer(full.Handler(http.NotFoundHandler()))
+	t.Cleanup(web.Close)
+	f.url = strings.Replace(web.URL, "//", "//ci:"+f.Token(auth.Write)+"@", 1) + "/demo.git"
+	return f
+}
+
+// awaitOffloaded pushes and fetches until the taker has done all the reading. On a busy machine it may be too slow for that.
+func (f *fullGateway) awaitOffloaded(clone *gittest.Repo) {
+	rpctest.Eventually(f.t, "the taker serves a fetch and a push's advertisement", func() bool {
+		before := f.ownReads.Load()
+		f.push()
+		f.fetch(clone)
+		clone.Run("push", "--dry-run", f.url, "topic:refs/heads/other")
+		return f.ownReads.Load() == before
+	})
+}
+
+func TestAFullGatewayHasAnotherServeItsShortReadsAndServesTheRestItself(t *testing.T) {
+	f := newFullGateway(t)
+	clone := f.clone()
+	f.awaitOffloaded(clone)
+
+	clone.Run("push", f.url, "topic:refs/heads/pushed")
+	if got := f.Cluster.Record("refs/heads/pushed").Tip; got != f.tip {
+		t.Errorf("the push left %s", got)
+	}
+	var long strings.Builder
+	for long.Len() < 1<<20 {
+		long.WriteString(rand.Text())
+	}
+	old := f.tip
+	f.tip = f.Client.Commit(pushtest.Files{"long": long.String()}, old)
+	f.Cluster.Push(topic, f.tip, f.Client.Pack(f.tip, old))
+	f.fetch(clone)
+
+	if out, err := clone.Try(nil, "ls-remote", strings.Replace(f.url, "demo.git", "absent.git", 1)); err == nil {
+		t.Errorf("a repository that is absent lists %q", out)
+	}
+}
+
+func TestNoClientSeesTheTroubleOfATaker(t *testing.T) {
+	f := newFullGateway(t)
+	clone := f.clone()
+	for _, trouble := range []struct{ begin, end func() }{
+		{func() { f.takerIsCutOff.Store(true) }, func() { f.takerIsCutOff.Store(false) }},
+		{f.port.Freeze, f.port.Thaw},
+		{f.stopOwner, func() {}},
+	} {
+		f.awaitOffloaded(clone)
+		trouble.begin()
+		clone.Run("push", "--dry-run", f.url, "topic:refs/heads/other")
+		f.push()
+		f.fetch(clone)
+		trouble.end()
+	}
+}
