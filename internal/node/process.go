@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"coppice.dev/coppice/internal/support/cores"
@@ -16,6 +18,9 @@ import (
 
 // nextRelease is the release that this source leads up to.
 const nextRelease = "v0.6.0"
+
+// bytesPerHeapSample is eight times Go's, at which the heap's profile took 0.6% of a node's CPU.
+const bytesPerHeapSample = 4 << 20
 
 // version is set by the release build.
 var version string
@@ -38,6 +43,9 @@ func SetUpProcess(cfg *Config) {
 	timeouts.SetRoundTrip(cfg.RoundTrip)
 	stack.Reuse()
 	cores.Oversubscribe()
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") {
+		runtime.MemProfileRate = bytesPerHeapSample
+	}
 
 	options := &slog.HandlerOptions{Level: cfg.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
