@@ -74,8 +74,9 @@ func (w *response) send(p []byte, lastChunk string) {
 	defer buffers.Put(out)
 	out.Reset()
 	if !w.begun {
-		w.writeHead(out)
-		if time.Since(w.asked) > acks.Patience {
+		now := time.Now()
+		w.writeHead(out, now)
+		if now.Sub(w.asked) > acks.Patience {
 			acks.Delay(Socket(w.conn)) // The next answer may be in time.
 		}
 	}
@@ -98,7 +99,7 @@ func (w *response) send(p []byte, lastChunk string) {
 	}
 }
 
-func (w *response) writeHead(out *bytes.Buffer) {
+func (w *response) writeHead(out *bytes.Buffer, now time.Time) {
 	w.WriteHeader(http.StatusOK)
 	length, err := strconv.Atoi(w.header.Get("Content-Length"))
 	w.begun, w.owed, w.chunked = true, length, err != nil
@@ -112,7 +113,7 @@ func (w *response) writeHead(out *bytes.Buffer) {
 
 	line := strconv.AppendInt(append(out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
 	line = append(append(line, ' '), http.StatusText(w.status)...)
-	line = time.Now().UTC().AppendFormat(append(line, "\r\nDate: "...), http.TimeFormat)
+	line = append(append(line, "\r\nDate: "...), dateOf(now)...)
 	for name, values := range w.header { // Its own Write would sort them.
 		for _, value := range values {
 			if httpguts.ValidHeaderFieldValue(value) {
@@ -121,4 +122,21 @@ func (w *response) writeHead(out *bytes.Buffer) {
 		}
 	}
 	out.Write(append(line, "\r\n\r\n"...))
+}
+
+// date is a second, and its text in a header.
+type date struct {
+	second int64
+	text   string
+}
+
+var lastDate atomic.Pointer[date]
+
+func dateOf(t time.Time) string {
+	last := lastDate.Load()
+	if last == nil || last.second != t.Unix() {
+		last = &date{t.Unix(), t.UTC().Format(http.TimeFormat)}
+		lastDate.Store(last)
+	}
+	return last.text
 }

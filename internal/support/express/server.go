@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -72,16 +73,19 @@ func (s *Server) accept(rest *leftovers, config *tls.Config) {
 }
 
 func (s *Server) serve(ctx context.Context, c *conn, rest *leftovers) {
-	handedOver := false
+	handedOver, toClose := false, c.Conn
 	defer func() {
 		if !handedOver {
-			c.Close()
+			toClose.Close()
 			s.ConnState(c.Conn, http.StateClosed)
 		}
 		s.forget(c)
 	}()
-	if errors.Is(c.serve(ctx, s), errNotPlain) {
+	switch err := c.serve(ctx, s); {
+	case errors.Is(err, errNotPlain):
 		handedOver = rest.give(c.rewound(), nil)
+	case errors.Is(err, io.EOF):
+		toClose = Socket(c.Conn) // The client has hung up between requests. TLS's farewell would only draw a reset.
 	}
 }
 
