@@ -59,8 +59,8 @@ type Client struct {
 	machineLag queueing
 	// slack is added to the wait before a ping, and to the wait for its answer.
 	slack atomic.Int64
-	// linger is how long a link waits before it writes.
-	linger atomic.Int64
+	// ownDrum is used only if there is no local Server.
+	ownDrum drum
 	// slowPeers counts those that are Slow.
 	slowPeers atomic.Int64
 	// own is the judgement of this node.
@@ -143,6 +143,14 @@ func WhileHealthy(
 		cancel()
 	})
 	return ctx, func() { watch.Stop(); cancel() }
+}
+
+// drum is shared by all the links of the node.
+func (c *Client) drum() *drum {
+	if c.local == nil {
+		return &c.ownDrum
+	}
+	return &c.local.drum
 }
 
 func (c *Client) isSelf(addr string) bool { return c.local != nil && addr == c.self }

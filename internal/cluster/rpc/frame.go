@@ -35,7 +35,8 @@ type frame struct {
 	timeout time.Duration
 	method  Method
 	body    []byte
-	// An answer says how long its handler ran, and the lag that only its sender can see: see health.go.
+	// An answer says how long its handler ran, and the lag that only its sender can see: see health.go. The waits of a call
+	// and of its answer for their beats count as work: see drum.go.
 	worked, lag time.Duration
 	// sent is the caller's time in a ping, and comes back in the pong.
 	sent  time.Duration

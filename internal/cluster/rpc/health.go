@@ -207,11 +207,7 @@ func (c *Client) endRound(now time.Duration) {
 		c.queueing.add(min(medianOf(excesses).waited, maxQueueing), now)
 		c.machineLag.add(min(median.reported, maxMachineLag), now)
 	}
-	linger := int64(lingerUnder(c.queueing.at(now)))
-	c.linger.Store(linger)
-	if c.local != nil {
-		c.local.linger.Store(linger)
-	}
+	c.drum().follow(c.queueing.at(now), now)
 	usual := c.usualLag.Load()
 	if usual == nil {
 		return

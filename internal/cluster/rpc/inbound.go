@@ -29,6 +29,7 @@ type inbound struct {
 // serve reads frames until the link fails. It never waits for a handler, so that a pong shows that
 // the node is alive however slow its work is.
 func (in *inbound) serve() error {
+	defer in.cancelAll()
 	for {
 		f, err := in.link.receive(in.server.creds)
 		if err != nil {
@@ -46,7 +47,7 @@ func (in *inbound) serve() error {
 		case frameCancel:
 			in.cancel(f.id)
 		case framePing:
-			in.link.offer(frame{kind: framePong, sent: f.sent, lag: in.lag()})
+			in.link.offer(frame{kind: framePong, sent: f.sent, worked: f.worked, lag: in.lag()})
 		default:
 			return fmt.Errorf("unexpected frame of kind %d", f.kind)
 		}
@@ -67,7 +68,7 @@ func (in *inbound) answer(call frame) error {
 		busyRefusals.Inc()
 		reply = refusal(errBusy)
 	}
-	reply.id, reply.lag = call.id, in.lag()
+	reply.id, reply.worked, reply.lag = call.id, call.worked, in.lag()
 	return in.link.send(in.link.dead, reply)
 }
 
@@ -89,7 +90,7 @@ func (in *inbound) start(call frame) bool {
 	stack.Go(func() {
 		began := uptime()
 		reply := in.server.run(ctx, call.method, call.body)
-		reply.id, reply.worked, reply.lag = call.id, uptime()-began, in.lag()
+		reply.id, reply.worked, reply.lag = call.id, call.worked+uptime()-began, in.lag()
 		if in.isAwaited(call.id) {
 			_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
 		}
@@ -103,14 +104,15 @@ func (in *inbound) start(call frame) bool {
 	return true
 }
 
+// contextFor leaves it to cancelAll to end a call with its link. That costs less than a child of the link's context.
 func (in *inbound) contextFor(call frame) (context.Context, context.CancelFunc) {
 	switch {
 	case call.kind == frameAsync:
 		return in.link.dead, func() {}
 	case call.timeout == 0:
-		return context.WithCancel(in.link.dead)
+		return context.WithCancel(context.Background())
 	default:
-		return context.WithTimeout(in.link.dead, call.timeout)
+		return context.WithTimeout(context.Background(), call.timeout)
 	}
 }
 
@@ -121,6 +123,15 @@ func (in *inbound) cancel(id uint64) {
 		cancel()
 		delete(in.cancels, id)
 	}
+}
+
+func (in *inbound) cancelAll() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, cancel := range in.cancels {
+		cancel()
+	}
+	clear(in.cancels)
 }
 
 // isAwaited is false once a call has been cancelled. A node that is behind has many such, and its link may be what is full.

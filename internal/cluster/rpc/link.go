@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -15,15 +14,11 @@ const (
 	maxQueuedBytes = 4 << 20
 	// writeBytes is about the most that one system call writes.
 	writeBytes = 256 << 10
+	// recordBytes is the most that TLS puts in one record.
+	recordBytes = 16 << 10
 	// keepAliveAfter is how long a connection is silent before TCP probes it. That is often enough for a NAT,
 	// and seldom enough for thousands of idle connections.
 	keepAliveAfter = time.Minute
-	// While replies queue for lingerFrom or more, a link lets frames gather for a part of that before it writes. A packet then
-	// costs more than a short wait does. lingerFrom is above what lingering alone causes, so it ends when the load does.
-	// See journal/cheaper-messages.md.
-	lingerFrom, queueingPerLinger, maxLinger = 6 * time.Millisecond, 8, 2 * time.Millisecond
-	// A link that has been quiet for quietAfter does not linger, since no other frame is likely to come.
-	quietAfter = 25 * time.Millisecond
 )
 
 // buffers holds write buffers, so that an idle connection needs none.
@@ -38,9 +33,10 @@ type link struct {
 	loss   lossMeter
 	// peer is set before the first frame.
 	peer *process
-	// linger is the node's, and holds a time.Duration.
-	linger *atomic.Int64
+	// drum is the node's.
+	drum *drum
 
+	// wake has a token once the queue is due, or the link is dead.
 	wake chan struct{}
 	dead context.Context
 	kill context.CancelCauseFunc
@@ -48,17 +44,19 @@ type link struct {
 	mu    sync.Mutex
 	queue *[]byte       // nil when empty
 	room  chan struct{} // if senders are waiting: closed when the queue is taken
+	// opened is when the latest queue was begun, and due is the beat that it waits for, if that is later.
+	opened, due time.Duration
 }
 
 // newLink shakes hands over conn, as tls.Client or tls.Server. Until that is done, it goes through metered, which wraps conn or is conn.
 func newLink(
-	ctx context.Context, conn, metered net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, linger *atomic.Int64,
+	ctx context.Context, conn, metered net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, d *drum,
 ) (*link, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlivePeriod(keepAliveAfter) // If it fails, the default stays.
 	}
 	s := &socket{Conn: metered}
-	l := &link{socket: s, tls: side(s, config), linger: linger, wake: make(chan struct{}, 1)}
+	l := &link{socket: s, tls: side(s, config), drum: d, wake: make(chan struct{}, 1)}
 	if err := l.tls.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, err
@@ -84,6 +82,14 @@ func linkConfig(creds *Credentials) *tls.Config {
 func (l *link) close(cause error) {
 	l.kill(cause)
 	l.socket.Close()
+	l.wakeWriter()
+}
+
+func (l *link) wakeWriter() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
 }
 
 // send queues a copy of f, waiting for room. After an error no part of f is ever written.
@@ -109,18 +115,35 @@ func (l *link) send(ctx context.Context, f frame) error {
 func (l *link) offer(f frame) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	now := uptime()
+	l.drum.frames.Add(1)
 	if l.queue == nil {
-		l.queue = buffers.Get().(*[]byte)
-		l.wake <- struct{}{}
+		l.openQueue(now)
 	} else if len(*l.queue) >= maxQueuedBytes {
 		if l.room == nil {
 			l.room = make(chan struct{})
 		}
 		return l.room
 	}
-	f.count = l.peer.count()
+	if hasPlenty := len(*l.queue)+len(f.body) >= writeBytes; hasPlenty && l.due > now { // To wait would only slow it down.
+		l.due = now
+		l.wakeWriter()
+	}
+	f.count, f.worked = l.peer.count(), f.worked+max(l.due-now, 0)
 	*l.queue = f.appendTo(*l.queue)
 	return nil
+}
+
+// openQueue has the queue written at once, or at the next beat. l.mu is held.
+func (l *link) openQueue(now time.Duration) {
+	isBusy := l.opened != 0 && now-l.opened < quietAfter
+	l.queue, l.opened, l.due = buffers.Get().(*[]byte), now, now
+	if isBusy {
+		l.due = l.drum.join(l, now)
+	}
+	if l.due == now {
+		l.wakeWriter()
+	}
 }
 
 // receive returns the next frame, unless this process has been shown to have forgotten.
@@ -132,38 +155,13 @@ func (l *link) receive(creds *Credentials) (frame, error) {
 	return f, creds.hear(l.peer, f.count)
 }
 
-func lingerUnder(queueing time.Duration) time.Duration {
-	if queueing < lingerFrom {
-		return 0
-	}
-	return min(queueing/queueingPerLinger, maxLinger)
-}
-
 func (l *link) writeQueued() {
-	for wrote := (time.Time{}); ; wrote = time.Now() {
-		select {
-		case <-l.wake:
-		case <-l.dead.Done():
-			return
+	for <-l.wake; l.dead.Err() == nil; <-l.wake {
+		batch := l.takeQueue()
+		if batch == nil {
+			continue // It left before its beat.
 		}
-		if linger := time.Duration(l.linger.Load()); linger > 0 && time.Since(wrote) < quietAfter && !l.hasPlenty() {
-			time.Sleep(linger)
-		}
-		l.mu.Lock()
-		batch := l.queue
-		l.queue = nil
-		if l.room != nil {
-			close(l.room)
-			l.room = nil
-		}
-		l.mu.Unlock()
-
-		l.socket.cork()
-		_, err := l.tls.Write(*batch)
-		if err == nil {
-			err = l.socket.uncork()
-		}
-		if err != nil {
+		if err := l.write(*batch); err != nil {
 			l.close(err)
 			return
 		}
@@ -172,14 +170,31 @@ func (l *link) writeQueued() {
 	}
 }
 
-// hasPlenty reports whether so much is queued that to wait would only slow it down.
-func (l *link) hasPlenty() bool {
+func (l *link) takeQueue() *[]byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(*l.queue) >= writeBytes
+	batch := l.queue
+	l.queue = nil
+	if l.room != nil {
+		close(l.room)
+		l.room = nil
+	}
+	return batch
 }
 
-// socket sits under TLS, which left to itself makes a system call for every 16 KiB record that it writes.
+func (l *link) write(batch []byte) error {
+	if len(batch) <= recordBytes {
+		_, err := l.tls.Write(batch)
+		return err
+	}
+	l.socket.cork()
+	if _, err := l.tls.Write(batch); err != nil {
+		return err
+	}
+	return l.socket.uncork()
+}
+
+// socket sits under TLS, which left to itself makes a system call for every record that it writes.
 type socket struct {
 	net.Conn
 	// from, if it is set before the first read after the handshake, ends the reading once it is superseded.

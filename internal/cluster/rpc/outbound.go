@@ -147,7 +147,7 @@ func (c *Client) shakeHands(ctx context.Context, addr string, config *tls.Config
 	if err != nil {
 		return nil, err
 	}
-	l, err := newLink(ctx, conn, conn, tls.Client, config, &c.linger)
+	l, err := newLink(ctx, conn, conn, tls.Client, config, c.drum())
 	if err != nil && !time.Now().Before(deadline) { // The peer's timeout may be what ended it.
 		return nil, errStalled
 	}

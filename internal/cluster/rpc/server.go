@@ -36,8 +36,8 @@ type Server struct {
 	divert    atomic.Pointer[func(*tls.Conn)]
 	stranger  atomic.Pointer[visit]
 	machine   machineLag
-	// linger is set by the node's Client.
-	linger atomic.Int64
+	// drum is set by the node's Client.
+	drum drum
 
 	handshakes *lobby.Lobby
 
@@ -175,7 +175,7 @@ func (s *Server) enter() bool {
 func (s *Server) serveConn(seat *lobby.Seat) {
 	conn := seat.Conn
 	ctx, cancel := context.WithTimeout(s.open, handshakeTimeout)
-	l, err := newLink(ctx, conn, seat.Metered(), tls.Server, s.config, &s.linger)
+	l, err := newLink(ctx, conn, seat.Metered(), tls.Server, s.config, &s.drum)
 	cancel()
 	s.handshakes.Leave(conn)
 	if err != nil {
