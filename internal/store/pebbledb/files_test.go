@@ -37,7 +37,7 @@ func TestTheListenerHearsOfAnUnreadableTableButNotOfAShortage(t *testing.T) {
 		"no descriptors": {errorfs.OpOpen, syscall.EMFILE, false},
 	} {
 		var fails, heard atomic.Bool
-		o := Options()
+		o := Options(2)
 		o.FS, o.DisableTableStats = failing(c.kind, c.err, &fails), true
 		o.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { heard.Store(true) }}
 		db, err := pebble.Open("", o)

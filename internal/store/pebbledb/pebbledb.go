@@ -4,6 +4,7 @@ package pebbledb
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -13,13 +14,20 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// A database of up to oneLevelBytes has one level below its flushes. A second would have Pebble compact sooner.
+const oneLevelBytes = 256 << 20
+
 // Options returns those to begin with. Pebble ends the process at a damaged block unless they are given a listener for that.
-func Options() *pebble.Options {
+//
+// The keys are mostly hashes, so each compaction rewrites all of the level below, and takes a core for seconds. So it waits for
+// at least some number of flushes. Each database adds up to half as many again, or a whole cluster would compact at once.
+func Options(flushesPerCompaction int) *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		FS:                    pebbleFS{vfs.Default},
 		Logger:                pebbleLog{rate.NewLimiter(rate.Every(time.Second), errorsAtOnce)},
-		L0CompactionThreshold: 4,
+		L0CompactionThreshold: 2 * (flushesPerCompaction + rand.N(flushesPerCompaction/2+1)), // Pebble counts each twice.
+		LBaseMaxBytes:         oneLevelBytes,
 		L0StopWritesThreshold: 1000,
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -11,6 +11,8 @@ import (
 const (
 	memTableBytes   = 8 << 20
 	blockCacheBytes = 64 << 20
+	// flushesPerCompaction is small, since a listing searches each flush.
+	flushesPerCompaction = 4
 	// minSyncInterval gathers the changes of a busy node into fewer fsyncs.
 	minSyncInterval = 2 * time.Millisecond
 )
@@ -19,7 +21,7 @@ const (
 var merger = &pebble.Merger{Name: "coppice.hints.1", Merge: pebble.DefaultMerger.Merge}
 
 func (d *Disk) pebbleOptions() *pebble.Options {
-	o := pebbledb.Options()
+	o := pebbledb.Options(flushesPerCompaction)
 	o.Merger, o.EventListener = merger, &pebble.EventListener{DataCorruption: d.noteCorruption}
 	o.MemTableSize, o.MemTableStopWritesThreshold = memTableBytes, 4
 	o.CacheSize = blockCacheBytes + 2*memTableBytes // Pebble charges its memtables to the cache.

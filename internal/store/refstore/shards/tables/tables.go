@@ -14,7 +14,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -36,11 +35,8 @@ const (
 	memTableBytes, blockCacheBytes = 8 << 20, 16 << 20
 	// maxMemTables is generous so that the census, which deletion needs, goes on while a full disk takes no flush.
 	maxMemTables = 16
-	// The keys are mostly hashes, so each compaction rewrites all of the level below, and takes a core for a second. So it waits for
-	// many flushes. Each member draws its own number of those, or a whole cluster would compact at once.
-	minFlushesPerCompaction, maxFlushesPerCompaction = 10, 16
-	// Tables of up to oneLevelBytes have one level below the flushes. A second would have Pebble compact sooner.
-	oneLevelBytes = 256 << 20
+	// flushesPerCompaction makes that five minutes or more. A query searches each flush.
+	flushesPerCompaction = 10
 )
 
 // The first byte of a key says what follows.
@@ -115,11 +111,9 @@ type DB struct {
 // Open opens the tables in a folder, or makes empty ones.
 func Open(dir string, schema Schema) (_ *DB, err error) {
 	db := &DB{schema: schema}
-	o := pebbledb.Options()
+	o := pebbledb.Options(flushesPerCompaction)
 	o.DisableWAL, o.MemTableSize, o.MemTableStopWritesThreshold = true, memTableBytes, maxMemTables
 	o.CacheSize = blockCacheBytes + 2*memTableBytes // Pebble charges its memtables to the cache.
-	o.L0CompactionThreshold = 2 * (minFlushesPerCompaction + rand.N(maxFlushesPerCompaction-minFlushesPerCompaction+1))
-	o.LBaseMaxBytes = oneLevelBytes
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(pebble.DataCorruptionInfo) { db.Distrust() },
 		CompactionEnd:  func(compaction pebble.CompactionInfo) { db.note(compaction.Err) },
