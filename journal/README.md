@@ -133,6 +133,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
 - [many-nodes-few-cores](many-nodes-few-cores.md): The calls that a cluster saves when its cores are full.
 - [slow-upkeep](slow-upkeep.md): Why drains, checks and backups missed their limits.
+- [bytes-and-upkeep](bytes-and-upkeep.md): What a unit's packs and tables cost, and scans that do not kick.
 - [tables](tables.md): Commits, census and owners on each member's disk.
 - [census](census.md): Recovery that does not read every record.
 - [keepers](keepers.md): Small packs follow their shard, so a move swaps no record.
