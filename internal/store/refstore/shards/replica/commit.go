@@ -60,7 +60,6 @@ func (r *replica) commit(proposals []*proposal) {
 		tableRev, ops = min(tableRev, p.tableRev), append(ops, etcdgroup.Op{Nested: p.txn})
 	}
 	began := time.Now()
-	r.noteEntry(began)
 	done, err := r.propose(&etcdgroup.PlainTxn{If: append(conditions, unchanged(proto.TableKey, tableRev)), Then: ops}, sideloads...)
 	if first > 0 && done.Succeeded() {
 		r.signature.Store(nil)

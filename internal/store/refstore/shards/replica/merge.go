@@ -80,6 +80,7 @@ func (r *replica) commitWithMerges(batch []*proposal) {
 		return // Whichever entry has their sets will call for another.
 	}
 	defer r.callForEntry()
+	r.noteEntry(len(calls) + len(swaps))
 	if len(calls) == 0 {
 		r.commit(swaps)
 		return

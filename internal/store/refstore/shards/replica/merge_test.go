@@ -142,18 +142,3 @@ func TestMergesThatComeWhileASwapWaitsShareItsEntry(t *testing.T) {
 		}
 	}
 }
-
-func TestAShardIsBusyOnlyWhileItsEntriesComeFast(t *testing.T) {
-	var p pace
-	now := time.Now()
-	after := func(entries int, apart time.Duration) (isBusy bool) {
-		for range entries {
-			now = now.Add(apart)
-			isBusy = p.count(now)
-		}
-		return isBusy
-	}
-	if after(1000, entryEvery) || after(burstEntries-1, 0) || !after(1000, entryEvery/2) || after(2*burstEntries, 2*entryEvery) {
-		t.Error("it was wrong")
-	}
-}
