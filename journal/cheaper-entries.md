@@ -16,21 +16,21 @@ Nothing is stored or sent differently, but that a lone swap is now nested in its
 | | Share of the profile of 24 machines | 6.5% | 4.1% |
 | **Reads go from the index to the row,** and the index has three levels | Reads' share there; the index's searches | 3.3%; 2.7% | 2.9%; 2.1% |
 | **Merges are planned as their entry leaves,** several entries at a time, and nothing waits on a quiet shard | `scripts/bench trips` on 12 nodes, a fetch | 5.7 trips | 4.4 |
-| **A busy or crowded shard rests between entries,** for 1.5 ms a node and 20 at most | Entries for a unit, 12 nodes at 350 a second, against a rest of 0.8 ms a node | 2.8 | 2.0 |
-| | Syncs of the log | 6.6 | 4.9 |
+| **A busy or crowded shard rests between entries,** for 1.5 ms a node and 20 at most | Entries for a unit, 12 nodes at 350 a second. A rest of 0.8 ms a node gave 2.8 | 3.0 | 2.0 |
+| | Syncs of the log | 7.0 | 4.9 |
 | **Zeros are written ahead of the log** | A write of 6 KB and its sync, alone, on ext4 | 185 µs of CPU, 0.51 ms | 118, 0.30 |
 | **Entries are encoded directly,** so `replica` needs no types of etcd's | Share of the profile on 6 and 12 nodes, at 1.8 and 2.2 entries a unit | 1.4% | 0.8% |
 | **Settling is paced** | Not measured under load | | |
 
-The runs of clusters were single, and CPU for a unit wanders by 5%. So only the counts and the shares mean much. The zeros double what the log writes, which is 5 KB a unit on each member.
+The runs of clusters were single, and CPU for a unit wanders by 5%. So only the counts and the shares mean much. The runs on 12 nodes filled their cores, and showed no fall in CPU. The zeros double what the log writes, which is 5 KB a unit on each member.
 They took 0.2% of the profile of 24 machines, where the share of the log's syncs did not fall.
 
 ## An entry costs about a millisecond
 
 That is over three members, whatever it holds: two or three syncs, their wake-ups, and four messages. So the number of entries mattered more than anything in them.
 
-The first form let merges out of their queue sooner, and commits grew quicker. **That made more entries, and not fewer:** 1.8 for a unit on six nodes, against 1.1.
-Gateways rest by a merge's usual time, so their calls rose too, from 4.6 to 6.6 a unit at the target. A shard now counts its entries in a leaky bucket, and past 60 a second it gathers.
+Swaps waited only for the entry before theirs, so a shard made as many entries as its commits allowed: 100 a second at the target, and as many at half of it.
+A shard now counts its entries in a leaky bucket, and past 60 a second it gathers. Gateways rest by a merge's usual time, so quicker merges raised their calls from 4.6 to 6.6 a unit.
 The price is a wait of half the rest, so up to 10 ms on average, for each write to such a shard. A writer that is alone never rests, nor do eight that wait together.
 
 ## Just after many branches are made
