@@ -76,6 +76,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [whole-listings](whole-listings.md): Only a stated count shortens a listing.
 - [names-in-the-log](names-in-the-log.md): Callers' names as sets beside their rows.
 - [cheaper-keys](cheaper-keys.md): What notices and names cost a shard, and the figures against 0.4.
+- [cheaper-entries](cheaper-entries.md): Applying entries from their bytes, the pace of entries and of settling, and what a key still costs.
 - [rows](rows.md): Keeping a caller's tips in two slots.
 
 ## Fetches
