@@ -21,7 +21,7 @@ Only the last was built.
 ## The rule
 
 The gate already times how long work waits for a core, whatever has taken the cores. A node compares the median of its last five rounds of 200 ms with the median of peers drawn at random.
-Above twice that and 4 ms, it gives away up to a quarter of its connections in each round, to six peers at most. Well below, it takes back a sixteenth each second.
+Above twice that and 4 ms, it gives away up to a quarter of its connections in each round, to six peers at most. Well below, it takes back a sixteenth each 0.4 s, and five times more slowly after each relapse.
 If all are given away, and the wait has not fallen by a quarter in 1.6 s, it hands one shard to a member that offloads nothing. The lead comes back once it offloads nothing itself.
 
 A push's own request stays, since its work goes to a leader in any case. So do clones and long listings, SSH, and the requests of a distant cache.

@@ -17,9 +17,11 @@ const (
 	// median of the last typicalOf readings of peers that were drawn at random.
 	ownOf, typicalOf = 5, 15
 
-	// A node that has been too full for fullRounds gives away more shares in each round, up to maxStep. It takes one back after
-	// each roomyRounds. So it is quick to leave an overload, and can only creep back into one.
-	fullRounds, maxStep, roomyRounds = 2, 4, 5
+	// A node that has been too full for fullRounds gives away more shares in each round, up to maxStep.
+	fullRounds, maxStep = 2, 4
+	// It takes one back after some rounds with room: at first after minPace, and relapseFactor times as many each time that this
+	// has made it too full again. So a passing load is soon forgotten, and a slow machine seldom tries more than it can bear.
+	minPace, maxPace, relapseFactor = 2, 50, 5
 	// One that has given all away should also lead one shard fewer, if its wait does not fall by a quarter in overfullRounds. It then
 	// waits reliefRounds for the effect. Sooner, and a node that had just inherited a shard would pass on both.
 	overfullRounds, reliefRounds = 8, 25
@@ -51,6 +53,9 @@ type plan struct {
 	// So many rounds in a row have been of each kind. The overfull ones began with a wait of overfullAt.
 	full, roomy, overfull int
 	overfullAt            time.Duration
+	// pace is how many roomy rounds the next share waits for. tookBack says that the last change was to take one back.
+	pace     int
+	tookBack bool
 }
 
 // advance takes one round: the node's own wait, the readings of some peers drawn at random, and those of its takers that have
@@ -68,11 +73,15 @@ func (p *plan) advance(own time.Duration, drawn, ofTakers []reading) (overfull b
 		p.full, p.roomy = p.full+1, 0
 		if p.full >= fullRounds {
 			wanted += min(int(own/limit), maxStep)
+			if p.tookBack {
+				p.pace, p.tookBack = min(relapseFactor*p.pace, maxPace), false
+			}
 		}
 	case own < roomyBelow:
 		p.full, p.roomy = 0, p.roomy+1
-		if p.roomy%roomyRounds == 0 {
+		if p.roomy >= max(p.pace, minPace) {
 			wanted--
+			p.roomy, p.pace, p.tookBack = 0, max(p.pace*7/8, minPace), true
 		}
 	default:
 		p.full, p.roomy = 0, 0
@@ -87,7 +96,7 @@ func (p *plan) advance(own time.Duration, drawn, ofTakers []reading) (overfull b
 }
 
 // noteRelief is told that the node has given up a lead.
-func (p *plan) noteRelief() { p.overfull = -reliefRounds }
+func (p *plan) noteRelief() { p.overfull, p.pace = -reliefRounds, maxPace }
 
 // assign leaves each share with its taker, unless that has become too full or silent. A share that no one has room for comes back.
 func (p *plan) assign(wanted int, peers []reading, roomyBelow, limit time.Duration) {

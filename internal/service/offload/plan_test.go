@@ -121,8 +121,17 @@ func TestASlowMachineSoonSettlesWithNoBacklogAndTakesAllBackWhenItIsWell(t *test
 		if slices.Max(held)-slices.Min(held) > shares/2 || m.reliefs != c.leads {
 			t.Errorf("at a speed of %v it gave away %d to %d shares, and %d leads", c.speed, slices.Min(held), slices.Max(held), m.reliefs)
 		}
+		relapses := 0
+		for i := 2; i < len(held); i++ {
+			if held[i] > held[i-1] && held[i-1] <= held[i-2] {
+				relapses++
+			}
+		}
+		if relapses > len(held)/maxPace {
+			t.Errorf("at a speed of %v it became too full again %d times", c.speed, relapses)
+		}
 		m.speed[0] = 1
-		if m.run(2 * shares * roomyRounds); len(m.plans[0].takers) > 0 {
+		if m.run(shares * maxPace / 2); len(m.plans[0].takers) > 0 {
 			t.Errorf("once it is well it still has the takers %v", m.plans[0].takers)
 		}
 	}
