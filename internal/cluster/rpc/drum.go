@@ -8,7 +8,7 @@ import (
 
 const (
 	// While replies queue for drumFrom or more, beats are a part of that apart. A packet then costs more than a short wait does.
-	drumFrom, queueingPerBeat, maxBeat = 4 * time.Millisecond, 2, 8 * time.Millisecond
+	drumFrom, queueingPerBeat, maxBeat = 3 * time.Millisecond, 2, 8 * time.Millisecond
 	// A node whose frames are further apart than maxFrameGap would save too little, whatever makes its replies late.
 	maxFrameGap = time.Millisecond
 	// A link that has been quiet for quietAfter waits for no beat, since no other frame is likely to come.
@@ -40,7 +40,7 @@ func (d *drum) follow(queueing, now time.Duration) {
 	d.gap.Store(int64(min(queueing/queueingPerBeat, maxBeat)))
 }
 
-// join returns when a link's writer will be woken, or now if it is not to wait.
+// join returns when a link's queue will be written, or now if it is not to wait.
 func (d *drum) join(l *link, now time.Duration) time.Duration {
 	gap := time.Duration(d.gap.Load())
 	if gap == 0 {
@@ -61,10 +61,10 @@ func (d *drum) join(l *link, now time.Duration) time.Duration {
 
 func (d *drum) beat() {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, l := range d.waiting {
-		l.wakeWriter()
+	due := d.waiting
+	d.waiting = make([]*link, 0, len(due))
+	d.mu.Unlock()
+	for _, l := range due {
+		l.writeNow()
 	}
-	clear(d.waiting)
-	d.waiting = d.waiting[:0]
 }

@@ -352,7 +352,7 @@ func TestANodeThatWaitsForManyPeersGivesUpOnEachLater(t *testing.T) {
 			for i := range awaited {
 				out := &outbound{
 					peer: p.peer(fmt.Sprint(i)), deadlines: quickClass.deadlines(), ready: make(chan struct{}),
-					link: &link{drum: new(drum), dead: t.Context(), wake: make(chan struct{}, 1)}, used: time.Now(), silentSince: time.Now(),
+					link: &link{socket: new(socket), drum: new(drum), dead: t.Context(), wake: make(chan struct{}, 1)}, used: time.Now(), silentSince: time.Now(),
 				}
 				close(out.ready)
 				out.mu.Lock()

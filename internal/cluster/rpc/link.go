@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -14,8 +15,8 @@ const (
 	maxQueuedBytes = 4 << 20
 	// writeBytes is about the most that one system call writes.
 	writeBytes = 256 << 10
-	// recordBytes is the most that TLS puts in one record.
-	recordBytes = 16 << 10
+	// maxDirectBytes is the most that a sender writes itself. Even encrypted it is under writeBytes, at which a socket would block.
+	maxDirectBytes = writeBytes / 2
 	// keepAliveAfter is how long a connection is silent before TCP probes it. That is often enough for a NAT,
 	// and seldom enough for thousands of idle connections.
 	keepAliveAfter = time.Minute
@@ -24,8 +25,8 @@ const (
 // buffers holds write buffers, so that an idle connection needs none.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// link is one end of a connection. Senders add frames to a queue, and one goroutine writes all that
-// has gathered there, so the busier a link is, the fewer system calls a frame costs.
+// link is one end of a connection. Senders add frames to a queue. Whoever begins a queue writes all that has gathered there, or has
+// the drum do so at its next beat. Neither ever waits: what is long, or does not fit in the socket, is left to the link's goroutine.
 type link struct {
 	socket *socket
 	tls    *tls.Conn
@@ -36,7 +37,9 @@ type link struct {
 	// drum is the node's.
 	drum *drum
 
-	// wake has a token once the queue is due, or the link is dead.
+	// writing is held from the taking of a queue until the socket has it.
+	writing sync.Mutex
+	// wake has a token once something is left to the link's goroutine, or the link is dead.
 	wake chan struct{}
 	dead context.Context
 	kill context.CancelCauseFunc
@@ -61,7 +64,7 @@ func newLink(
 		conn.Close()
 		return nil, err
 	}
-	s.Conn = conn
+	s.unwrap(conn)
 	l.in = bufio.NewReader(l.tls)
 	l.dead, l.kill = context.WithCancelCause(context.Background())
 	if l.tls.ConnectionState().NegotiatedProtocol == protocol {
@@ -111,39 +114,45 @@ func (l *link) send(ctx context.Context, f frame) error {
 	}
 }
 
-// offer queues a copy of f and returns nil, or else returns what to wait for before trying again.
+// offer queues a copy of f and returns nil, or else returns what to wait for before trying again. It never blocks.
 func (l *link) offer(f frame) <-chan struct{} {
+	full, isDue := l.enqueue(&f)
+	if isDue {
+		l.writeNow()
+	}
+	return full
+}
+
+// enqueue also reports whether its caller must see to the writing.
+func (l *link) enqueue(f *frame) (full <-chan struct{}, isDue bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := uptime()
 	l.drum.frames.Add(1)
 	if l.queue == nil {
-		l.openQueue(now)
+		isDue = l.openQueue(now)
 	} else if len(*l.queue) >= maxQueuedBytes {
 		if l.room == nil {
 			l.room = make(chan struct{})
 		}
-		return l.room
+		return l.room, false
 	}
 	if hasPlenty := len(*l.queue)+len(f.body) >= writeBytes; hasPlenty && l.due > now { // To wait would only slow it down.
-		l.due = now
-		l.wakeWriter()
+		l.due, isDue = now, true
 	}
 	f.count, f.worked = l.peer.count(), f.worked+max(l.due-now, 0)
 	*l.queue = f.appendTo(*l.queue)
-	return nil
+	return nil, isDue
 }
 
-// openQueue has the queue written at once, or at the next beat. l.mu is held.
-func (l *link) openQueue(now time.Duration) {
+// openQueue reports false if the queue will be written at the next beat. l.mu is held.
+func (l *link) openQueue(now time.Duration) (isDue bool) {
 	isBusy := l.opened != 0 && now-l.opened < quietAfter
 	l.queue, l.opened, l.due = buffers.Get().(*[]byte), now, now
 	if isBusy {
 		l.due = l.drum.join(l, now)
 	}
-	if l.due == now {
-		l.wakeWriter()
-	}
+	return l.due <= now
 }
 
 // receive returns the next frame, unless this process has been shown to have forgotten.
@@ -155,88 +164,73 @@ func (l *link) receive(creds *Credentials) (frame, error) {
 	return f, creds.hear(l.peer, f.count)
 }
 
+// writeNow writes as much of the queue as it can without waiting, and leaves the rest to the link's goroutine. To wake that one
+// costs about as much as the write, and it might first have to wait for its waker's fsync.
+func (l *link) writeNow() {
+	if !l.tryToWrite() {
+		l.wakeWriter()
+	}
+}
+
+func (l *link) tryToWrite() (done bool) {
+	if l.socket.raw == nil || !l.writing.TryLock() {
+		return false
+	}
+	defer l.writing.Unlock()
+	if l.socket.isCorked() {
+		return false
+	}
+	batch, left := l.takeQueue(maxDirectBytes)
+	if batch == nil {
+		return !left
+	}
+	if err := l.encrypt(batch); err != nil {
+		l.close(err)
+		return true
+	}
+	return l.socket.tryToUncork()
+}
+
+// writeQueued is the link's goroutine.
 func (l *link) writeQueued() {
 	for <-l.wake; l.dead.Err() == nil; <-l.wake {
-		batch := l.takeQueue()
-		if batch == nil {
-			continue // It left before its beat.
-		}
-		if err := l.write(*batch); err != nil {
+		if err := l.writeAll(); err != nil {
 			l.close(err)
-			return
 		}
-		*batch = (*batch)[:0]
-		buffers.Put(batch)
 	}
 }
 
-func (l *link) takeQueue() *[]byte {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	batch := l.queue
-	l.queue = nil
-	if l.room != nil {
-		close(l.room)
-		l.room = nil
-	}
-	return batch
-}
-
-func (l *link) write(batch []byte) error {
-	if len(batch) <= recordBytes {
-		_, err := l.tls.Write(batch)
-		return err
-	}
-	l.socket.cork()
-	if _, err := l.tls.Write(batch); err != nil {
-		return err
+func (l *link) writeAll() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if batch, _ := l.takeQueue(math.MaxInt); batch != nil {
+		if err := l.encrypt(batch); err != nil {
+			return err
+		}
 	}
 	return l.socket.uncork()
 }
 
-// socket sits under TLS, which left to itself makes a system call for every record that it writes.
-type socket struct {
-	net.Conn
-	// from, if it is set before the first read after the handshake, ends the reading once it is superseded.
-	from *process
-
-	mu     sync.Mutex
-	corked *[]byte // nil unless writes are being gathered
-}
-
-func (s *socket) Read(p []byte) (int, error) { return s.from.read(s.Conn, p) }
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.corked == nil {
-		return s.Conn.Write(p)
+// takeQueue returns nil if the queue is empty, or is left because it is too long.
+func (l *link) takeQueue(maxBytes int) (batch *[]byte, left bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queue != nil && len(*l.queue) > maxBytes {
+		return nil, true
 	}
-	*s.corked = append(*s.corked, p...)
-	if len(*s.corked) < writeBytes {
-		return len(p), nil
+	batch, l.queue = l.queue, nil
+	if l.room != nil {
+		close(l.room)
+		l.room = nil
 	}
-	return len(p), s.flush()
+	return batch, false
 }
 
-// cork gathers writes until uncork.
-func (s *socket) cork() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = buffers.Get().(*[]byte)
-}
-
-func (s *socket) uncork() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	err := s.flush()
-	buffers.Put(s.corked)
-	s.corked = nil
-	return err
-}
-
-func (s *socket) flush() error {
-	_, err := s.Conn.Write(*s.corked)
-	*s.corked = (*s.corked)[:0]
+// encrypt leaves the socket corked.
+func (l *link) encrypt(batch *[]byte) error {
+	l.socket.cork()
+	_, err := l.tls.Write(*batch)
+	*batch = (*batch)[:0]
+	buffers.Put(batch)
 	return err
 }

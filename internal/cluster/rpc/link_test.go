@@ -112,7 +112,7 @@ func TestAnAnswerCountsItsCallsWaitForABeatAsWork(t *testing.T) {
 			t.Fatal(err)
 		}
 		<-l.wake
-		if reply, err := readFrame(bufio.NewReader(bytes.NewReader(*l.takeQueue()))); err != nil || reply.worked < time.Hour {
+		if reply, err := readFrame(bufio.NewReader(bytes.NewReader(*l.queue))); err != nil || reply.worked < time.Hour {
 			t.Errorf("%s was answered with %+v, %v", m, reply, err)
 		}
 	}
