@@ -26,7 +26,7 @@ An entry that has not committed in twice the median time, and 2 ms, goes to them
 Raft's quorum is unchanged. The third copy of a pack is up to 50 ms later than it was, and a slow first follower costs a commit up to twice its usual time.
 
 **Lingering.** While replies queue for 6 ms or more, a busy link waits an eighth of that, and 2 ms at most, before it writes.
-Lingering itself looks like queueing, by up to 4 ms where timers are late. With a lower threshold it would never end.
+Lingering itself looks like queueing, by up to 4 ms where timers are late. With a lower threshold it would never end. [A drum](writing-to-links.md) has since replaced it.
 
 ## Each change
 

@@ -107,7 +107,7 @@ On 24 machines at the whole target, Go's scheduler was never idle, though a node
 | 4 | 56; 209 | 477; 2,207, and 105 missed | 30.4; 41.1 |
 | **8** | 47; 155 | 311; 1,998 | 33.8; 44.7 |
 
-So a node now has up to four spare threads, and pays a tenth more CPU for shorter waits. Telling the scheduler of each fsync would be exact, but etcd's log has no hook for that.
+So a node now has up to four spare threads, and pays a tenth more CPU for shorter waits. ([Two proved enough.](writing-to-links.md)) Telling the scheduler of each fsync would be exact, but etcd's log has no hook for that.
 
 With spare threads, nodes of two cores can have timer slack too. Six of them, each pinned to two cores of a quiet machine, took 300 pushes a second with five fetches each, in turn:
 
