@@ -184,6 +184,24 @@ func TestAHerdWaitsInItsWindowAndNotAtABusyLeader(t *testing.T) {
 	})
 }
 
+// Each of the herd fetches and then pushes, so commands go on arriving for as long as it is served.
+func TestAHerdThatBeginsMoreCommandsDoesNotPassForSteadyLoad(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		var leader core
+		s.elsewhere = func() { leader.work(requestCost) }
+		herd := new(tally)
+		for i := range 3000 {
+			herd.commands.Go(func() {
+				s.command(Caller{"fleet", fmt.Sprint(i)}, herd)
+				s.command(Caller{"fleet", fmt.Sprint(i)}, herd)
+			})
+		}
+		time.Sleep(time.Second)
+		s.offer("modest", 400, 10*time.Second).require(t, "a modest credential", 400, 50*time.Millisecond)
+		herd.require(t, "the herd", 6000, 14*time.Second)
+	})
+}
+
 func TestAWindowOpensForADistantClusterAndForOneThatTurnsSlow(t *testing.T) {
 	for _, later := range []time.Duration{40 * time.Millisecond, time.Second} {
 		onSite(t, func(t *testing.T, s *site) {

@@ -26,6 +26,9 @@ const (
 	// While cores idle, a window opens to a place for each usualPerPlace commands that its credential usually begins in a second.
 	// Each can then make five requests, though they keep their places for the whole lease.
 	usualPerPlace = 2
+	// That is only if its backlog has been no more than steadyBacklogSpans of such commands. A herd's clients begin another command as
+	// each is served, so its rate would rise with its window.
+	steadyBacklogSpans = 4
 	// A place is leased, so a request that waits for its client or for a dead shard soon makes way.
 	lease = 100 * time.Millisecond
 )
@@ -91,17 +94,19 @@ func (g *Gate) adjustWindow(credential string, usual int, took time.Duration) {
 		w, waiting := &at.window, at.waiting.len
 		isModest := at.running+waiting <= w.modest
 		isQuick := w.measure(took, isModest)
+		w.peak = max(w.peak, waiting)
+		isBelowUsual := at.running < usual/usualPerPlace && w.peak <= usual*steadyBacklogSpans
 		switch {
 		case isModest:
-			w.opened = (w.modest - w.least) * openEvery
+			w.opened, w.peak = float64(w.modest-w.least), 0
 		case crowded: // More places would only lengthen the queue for turns.
-			w.open(-openEvery)
-		case overloaded, at.waiting.lasts(), at.running < usual/usualPerPlace, time.Since(g.sharedAt) > aloneAfter:
-			w.open(min(waiting, openEvery))
-		case isQuick:
-			w.open(min(waiting, 1))
+			w.open(-1)
+		case overloaded, at.waiting.lasts(), isBelowUsual, time.Since(g.sharedAt) > aloneAfter:
+			w.open(min(float64(waiting)/openEvery, 1))
+		case isQuick: // Requests come in runs of one kind. A run of cheap ones must not open it to the dear ones that follow.
+			w.open(min(float64(waiting), float64(took+1)/float64(w.quietHold.value+1), 1) / openEvery)
 		default:
-			w.open(-openEvery)
+			w.open(-1)
 		}
 	})
 }
@@ -109,8 +114,10 @@ func (g *Gate) adjustWindow(credential string, usual int, took time.Duration) {
 // window is how many requests one credential may have under way.
 type window struct {
 	least, modest int
-	// opened is how far it is beyond the least, in parts of a place.
-	opened int
+	// opened is how far it is beyond the least.
+	opened float64
+	// peak is the most that have waited since the credential was last modest.
+	peak int
 	// recentHold is the mean time that a request takes, and quietHold that while the window is small.
 	recentHold, quietHold mean
 }
@@ -126,10 +133,10 @@ func (m *mean) add(sample time.Duration, over int) {
 }
 
 func (w *window) hasRoom(running, waiting int) bool {
-	return running+waiting < w.modest || running < w.least+w.opened/openEvery
+	return running+waiting < w.modest || running < w.least+int(w.opened)
 }
 
-func (w *window) open(parts int) { w.opened = max(w.opened+parts, 0) }
+func (w *window) open(places float64) { w.opened = max(w.opened+places, 0) }
 
 // measure takes the time of a request, and reports whether they have lately been quick.
 func (w *window) measure(took time.Duration, isModest bool) (isQuick bool) {
