@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/support/redial"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/trace"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -136,13 +137,11 @@ func outcome(addr string, reply frame) ([]byte, error) {
 func WhileHealthy(
 	ctx context.Context, healthy func(addr string) bool, addr string, grace time.Duration,
 ) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	watch := time.AfterFunc(grace, func() {
+	return timeouts.Watch(ctx, grace, func(ctx context.Context) bool {
 		for healthy(addr) && wait.Beat(ctx, healthPoll) {
 		}
-		cancel()
+		return true
 	})
-	return ctx, func() { watch.Stop(); cancel() }
 }
 
 // drum is shared by all the links of the node.

@@ -3,6 +3,7 @@ package pack
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/limit"
@@ -29,6 +30,9 @@ func (b *backlog) Write(p []byte) (int, error) {
 	if b.first == nil {
 		b.first = firstBuffers.Get().(*firstBuffer)
 		b.tail = b.first[:0]
+	}
+	if len(b.tail)+len(p) > cap(b.tail) { // append would copy it a dozen times on its way to the bound.
+		b.tail = slices.Grow(b.tail, max(len(p), min(2*len(b.tail), backlogBytes-len(b.tail))))
 	}
 	b.tail = append(b.tail, p...)
 	if len(b.tail) > backlogBytes {

@@ -135,9 +135,11 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 		return func(yield func(refdb.Tip, error) bool) { yield(refdb.Tip{}, forward.ErrDeclined) }
 	}
 	req.Long = func(context.Context) error { return forward.ErrDeclined }
-	var answer shortAnswer
+	buf := outputBuffers.Get().(*[maxOutputBytes]byte)
+	defer outputBuffers.Put(buf)
+	answer := shortAnswer(buf[:0])
 	var served fetch.Served
-	if bundled := new(bytes.Buffer); g.Fetcher.ServeBundle(ctx, bundled, req) {
+	if bundled := bytes.NewBuffer(answer); g.Fetcher.ServeBundle(ctx, bundled, req) {
 		answer = bundled.Bytes()
 	} else {
 		served, err = g.Fetcher.ServeV2(ctx, &answer, req)
@@ -145,7 +147,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	if needsListing || !served.Trunk.IsZero() || g.mayHaveMissedRevocation(asked.revision) {
 		return nil, forward.ErrDeclined
 	}
-	return message.Encode(answer.fields), err
+	return message.Append(rpc.ReplyBuffer(len(answer)+16), answer.fields), err
 }
 
 // shortAnswer takes up to outputBytes.

@@ -21,7 +21,6 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/cores"
-	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -132,37 +131,33 @@ func (f *Forwarder) Doubt(b Branch) { f.Leaders.Doubt(b.slot()) }
 
 // Ask calls a leader for work that the gateway can do instead. To leave one that is merely late is a second attempt.
 func (f *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := timeouts.Watch(ctx, timeouts.Forward, func(context.Context) bool { return f.Client.Allowance.Spend(1) })
 	defer cancel()
-	late := panics.AfterFunc(timeouts.Forward, func() {
-		if f.Client.Allowance.Spend(1) {
-			cancel()
-		}
-	})
-	defer late.Stop()
 	ctx, stop := rpc.WhileHealthy(ctx, f.Client.Healthy, addr, timeouts.ForwardToSilent)
 	defer stop()
 	return f.callInTurn(ctx, addr, m, request)
 }
 
 // Serve has this node do one kind of work for other gateways, a bounded amount at a time and within limits (I7). The
-// gateway that asks has admitted the caller, and will confirm their credential.
+// gateway that asks has admitted the caller, and will confirm their credential. The work keeps no part of its reply.
 func (f *Forwarder) Serve(m rpc.Method, limits budget.Limits, work rpc.Handler) {
 	if f == nil {
 		return
 	}
 	permits := admit.NewWideningQueues[struct{}]("forwarded", forwardedPerCore*cores.Count, widePerCore*cores.Count, maxWaiting)
-	f.Server.Handle(m, func(ctx context.Context, request []byte) ([]byte, error) {
+	f.Server.HandleRecycling(m, func(ctx context.Context, request []byte) ([]byte, error) {
 		var who caller
 		if err := message.Decode(request, who.fields); err != nil {
 			return nil, ErrDeclined
 		}
 		// It begins no work that its gateway has too little time left to wait for.
-		brief, cancel := context.WithTimeout(ctx, timeouts.Quorum)
-		leave, err := permits.Enter(brief, struct{}{}, admit.Caller(who), admit.Begun)
-		cancel()
-		if err != nil {
-			return nil, errFull
+		leave := permits.TryEnter(struct{}{}, admit.Caller(who), admit.Begun)
+		if leave == nil {
+			brief, cancel := context.WithTimeout(ctx, timeouts.Quorum)
+			defer cancel()
+			if leave, _ = permits.Enter(brief, struct{}{}, admit.Caller(who), admit.Begun); leave == nil {
+				return nil, errFull
+			}
 		}
 		defer leave()
 		ctx, spent := budget.Start(ctx, budget.Request{Limits: limits})

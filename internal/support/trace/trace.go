@@ -16,7 +16,7 @@ import (
 const (
 	quietAge = 5 * time.Millisecond
 	// maxSpans bounds the pairs of name and peer (I7). Past it, spans are summed by name alone.
-	maxSpans = 32
+	maxSpans, usualSpans = 32, 4
 )
 
 // Client is the stage in which a request waits for its client, or because its client has asked it to.
@@ -78,6 +78,9 @@ func (t *Trace) Call(name, peer string, began time.Time) {
 	if at < 0 && peer != "" && len(t.spans) >= maxSpans {
 		peer = "others"
 		at = t.find(name, peer)
+	}
+	if t.spans == nil {
+		t.spans = make([]span, 0, usualSpans)
 	}
 	if at < 0 {
 		at, t.spans = len(t.spans), append(t.spans, span{name: name, peer: peer})
