@@ -160,6 +160,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [one-founder](one-founder.md): Why a cluster of one founder refuses joins.
 - [healthy](healthy.md): What "healthy" and "ready" mean.
 - [slow-leaders](slow-leaders.md): Replacing a leader that is starved, and keeping one that is busy.
+- [offloading](offloading.md): A full node hands reads, and then a lead, to nodes with room.
 - [slow-machines](slow-machines.md): One judgement of a peer's health, for machines that are slow and not dead.
 
 ## Features around Git

@@ -34,3 +34,30 @@ An answer that tells a caller once of forgotten names is never offloaded, since 
 | A running mean of the wait | On nodes of one core, a collection of garbage passed for fullness, and all seven offloaded by turns with no fault. |
 | Give up a lead after 0.8 s of being too full with nothing left to give | A neighbour that had just inherited a shard passed on both of its own, while its backlog was already draining. Pushes waited 2.5 s. |
 | No second round before the first step | In the test's model, equal machines gave away 1% of their connections, for pauses alone. |
+| Take a share back each second, always | A passing load left a node offloading for 16 s, so that it could take neither a lead nor a share. A slow machine met its limit every few seconds. |
+| `balance leastconn` in HAProxy | With one node of seven at half speed the p99 was 178 ms, against 203 by turns. With no fault it was 201, against 79. That is one run of each, and within the noise, so the shipped file is unchanged. |
+
+## Figures
+
+`RATE=480 SECONDS_EACH=9 scripts/bench poor`: seven nodes of one core each, at about 70% of their peak, with the cores 85% busy. The rest of the machine was very busy, each column is one run, and the last has some other gains in speed.
+Half speed is a pause of 5 ms in every 10, and a stutter one of 100 in every 200.
+
+| Push p99, ms; the longest push through another node | No offloading | One pace | As built |
+|---|---|---|---|
+| No fault | 491; 1,108 | 189; 643 | 161; 227 |
+| Half speed, as it begins | 753; 651 | 255; 370 | 308; 782 |
+| Once it has lasted | **450 commands missed**; 607 | 482; 824 | 521; 859 |
+| A stutter, as it begins | 1,637; 929 | 717; **1,073** | 516; **1,911** |
+| Once it has lasted | 682; **1,396** | 511; 736 | 436; 761 |
+
+So nothing misses now, but **the p99 rises up to threefold, where the aim is two.** At 400 pushes a second a node at half speed was not overloaded, and offloading gained nothing: 185 rose to 330 ms without it, and 228 to 477 with it.
+
+- A node that was made to offload everything, and led nothing, took 62% of the others' CPU. All seven together took no more than seven times the least busy of the others.
+- Offered 1.6 times what they could serve, six equal nodes moved no share and no lead in 20 s.
+
+## What is left
+
+- **The worst waits are a neighbour's.** One that has inherited a shard has little to spare, and offloads only once it is full. A burst then fills it for a second or two, probably as it collects garbage.
+- **A node can shed under half of its work.** The rest is its clients' sockets, and its part as a follower of three shards. So a machine at half speed stays full if the others are over 80% busy.
+- **The wait for a core says little until the cores are nearly full,** and under a general overload it stayed near 8 ms, since the queue stood elsewhere.
+- A taker may be in another zone, and then the bytes cross zones.

@@ -49,4 +49,4 @@ A mean of the replies that came missed [a leader that stalls](bugs/stalling-lead
 - **With longer delays** the worst waits began late in the fault. We did not trace them. Several callers choose any peer that is alive, however slow.
 - **Commits wait for a core** behind clients' work: 55 ms at saturation, where an fsync takes 3. Go has no priorities, so only admission can help.
 - **A link that narrows** takes those six rounds too. On a busy machine the longest push then waited 0.9 to 2.1 s.
-- **A machine at half speed** keeps its share of clients, and the neighbour that inherits its lead then carries two shards. A node should take fewer clients while its own commits are slow. That was not built.
+- **A machine at half speed** kept its share of clients, and the neighbour that inherited its lead then carried two shards. Both now [offload](offloading.md).
