@@ -15,6 +15,24 @@ var forms = [...][2]string{
 	{"", ""}, {allRefs, ""}, {tags, ""}, {branches, ""}, {"refs/remotes/", ""}, {"refs/remotes/", "/HEAD"},
 }
 
+// tagForm is the place among them of a tag's.
+const tagForm = 2
+
+// formsOf returns those of a name. They share their memory.
+func formsOf(name string) (all [len(forms)]string) {
+	const mostAdded = len("refs/remotes//HEAD")
+	var text strings.Builder
+	text.Grow(len(forms) * (len(name) + mostAdded))
+	for i, form := range forms {
+		start := text.Len()
+		text.WriteString(form[0])
+		text.WriteString(name)
+		text.WriteString(form[1])
+		all[i] = text.String()[start:]
+	}
+	return all
+}
+
 // query is what a client means by the prefixes that it sends.
 type query struct {
 	head bool
@@ -48,10 +66,12 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	repeated := times[last] > 1
 	for _, prefix := range prefixes {
 		name, ok := lastForm(prefix)
-		hasBothForms := times[prefix] > 0 && times[tags+name] > 0
-		if ok && hasBothForms {
-			for _, form := range forms {
-				times[form[0]+name+form[1]]--
+		if !ok || times[prefix] <= 0 {
+			continue
+		}
+		if all := formsOf(name); times[all[tagForm]] > 0 {
+			for _, form := range all {
+				times[form]--
 			}
 			if meansHead(name) {
 				q.head = true
@@ -141,14 +161,11 @@ func (q *query) widen(scope string) {
 // candidates returns the refs that a name may mean. Those of a short name share a slot. A full name
 // wins if it exists, so its other forms, which are in another slot, are only a fallback.
 func candidates(name string) (first, fallback []string) {
-	fallback = make([]string, 0, len(forms)-1)
-	for _, form := range forms[1:] {
-		fallback = append(fallback, form[0]+name+form[1])
-	}
+	all := formsOf(name)
 	if strings.HasPrefix(name, allRefs) {
-		return []string{name}, fallback
+		return all[:1:1], all[1:]
 	}
-	return fallback, nil
+	return all[1:], nil
 }
 
 // likelyRef returns the ref that a query for one name most likely means, or "" for any other query.
@@ -171,8 +188,10 @@ func (q *query) likelyRef() string {
 func NamedRef(prefixes []string) string {
 	for _, prefix := range prefixes {
 		if name, ok := lastForm(prefix); ok && !meansHead(name) {
-			first, _ := candidates(name)
-			return first[0]
+			if strings.HasPrefix(name, allRefs) {
+				return name
+			}
+			return allRefs + name
 		}
 	}
 	return ""

@@ -113,9 +113,9 @@ type shard struct {
 	client *Client
 
 	// Reads with attachments are apart, so that no push waits for one.
-	reads, attached    batch.Batcher[*readPart]
-	merges             batch.Batcher[*mergePart]
-	unhurried, merging leakyBucket
+	reads, attached         batch.Batcher[*readPart]
+	merges                  batch.Batcher[*mergePart]
+	unhurried, hot, merging leakyBucket
 	// While the shard has relays, reads of hot keys go by relayed. The two are apart because a relay's
 	// own trip must never queue behind one that waits for another relay.
 	relays  atomic.Pointer[relays]

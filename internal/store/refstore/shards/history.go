@@ -54,9 +54,9 @@ func (c *Client) Leader(slot cluster.Slot) string { return c.shardOf(slot).Leade
 // UntilReplaced returns a context for work that has been left to that member. It ends when a swap would be given up.
 func (c *Client) UntilReplaced(ctx context.Context, slot cluster.Slot, addr string) (context.Context, context.CancelFunc) {
 	s := c.shardOf(slot)
-	answered := s.Await()
+	awaited := s.Await()
 	ctx, stop := s.UntilReplaced(ctx, addr, proto.MethodSwap)
-	return ctx, func() { stop(); answered() }
+	return ctx, func() { stop(); awaited.End() }
 }
 
 // Doubt has this node check who leads a slot's shard.

@@ -13,8 +13,8 @@ import (
 	"coppice.dev/coppice/internal/support/batch"
 )
 
-// mergeBytes closes a batch of merges.
-const mergeBytes = 64 << 10
+// mergeBytes closes a batch of merges. One of a single name takes under usualMergeBytes.
+const mergeBytes, usualMergeBytes = 64 << 10, 160
 
 // mergePart is one merge on its way to a shard. The shards share nothing else with its caller, who can so leave early.
 type mergePart struct {
@@ -32,7 +32,7 @@ func (p *mergePart) Weight() int { return proto.MergeBytes(p.Merge) }
 // Merge implements refstore.Store.
 func (c *Client) Merge(ctx context.Context, merges ...refstore.Merge) []refstore.Merged {
 	results, answered := slices.Repeat([]refstore.Merged{{Err: errUnanswered}}, len(merges)), make(chan *mergePart, len(merges))
-	pending := make(map[int]*shard, len(merges))
+	pending, parts := make(map[int]*shard, len(merges)), make([]mergePart, len(merges))
 	send := func(p *mergePart) {
 		s := c.shardOf(p.Family.Slot())
 		if p.Partial && s.Unreachable() {
@@ -46,7 +46,8 @@ func (c *Client) Merge(ctx context.Context, merges ...refstore.Merge) []refstore
 	left := new(atomic.Bool)
 	defer left.Store(true)
 	for i, m := range merges {
-		send(&mergePart{Merge: m, place: i, answered: answered, left: left})
+		parts[i] = mergePart{Merge: m, place: i, answered: answered, left: left}
+		send(&parts[i])
 	}
 	began, deadline, recheck := time.Now(), refstore.DeadlineOf(ctx).Begin(), time.NewTicker(recheckEvery)
 	defer recheck.Stop()
@@ -122,7 +123,8 @@ func (s *shard) merge(parts []*mergePart) {
 		request[i] = p.Merge
 	}
 	var reply proto.MergeReply
-	err := s.Call(context.Background(), proto.MethodMerge, message.Encode(request.Fields), reply.Fields)
+	body := message.Append(make([]byte, 0, usualMergeBytes*len(parts)), request.Fields)
+	err := s.Call(context.Background(), proto.MethodMerge, body, reply.Fields)
 	if err == nil && len(reply) != len(parts) {
 		err = message.ErrMalformed
 	}

@@ -184,7 +184,7 @@ func (p *readPart) enqueue() {
 		reads, rest = &s.attached, max(rest, s.client.fetchRest(s.attached.Usual()))
 	}
 	if !slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return !q.Hot }) {
-		rest = max(rest, hotRest(len(state.Nodes), reads.Usual()))
+		rest = max(rest, s.hot.restOf(hotRest(len(state.Nodes), reads.Usual())))
 	}
 	if !reads.AddUnhurried(p, rest) {
 		p.fail(errTooManyReaders)

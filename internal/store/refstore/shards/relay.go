@@ -75,8 +75,7 @@ func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) (proto
 	if len(addrs) == 0 {
 		return s.ask(ctx, queries)
 	}
-	answered := s.Await()
-	defer answered()
+	defer s.Await().End()
 	var isLate atomic.Bool
 	mayHedge := func(late int) bool { return !c.Calls.Healthy(addrs[late]) || c.Allowance.Spend(1) }
 	reply, err := rpc.HedgeIf(ctx, &c.relayTiming, len(addrs), mayHedge, func(ctx context.Context, try int) (reply proto.ReadReply, err error) {

@@ -67,8 +67,7 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 
 // swap sends a transaction until some member may have got it.
 func (s *shard) swap(ctx context.Context, body []byte) (proto.SwapReply, error) {
-	answered := s.Await()
-	defer answered()
+	defer s.Await().End()
 	for {
 		addr, err := s.Locate(ctx)
 		if err != nil {

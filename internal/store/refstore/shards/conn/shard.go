@@ -96,8 +96,7 @@ func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply mes
 // Repeat is Call for a caller whose context ends no later than the shard's Patience does.
 func (s *Shard) Repeat(ctx context.Context, m proto.Method, body []byte, reply message.Fields) error {
 	if !m.Bulk {
-		answered := s.Await()
-		defer answered()
+		defer s.Await().End()
 	}
 	for {
 		addr, err := s.Locate(ctx)

@@ -69,10 +69,15 @@ type TermPoll struct {
 	pending int
 	// first is the shard's firstFollower when the poll began.
 	first uint32
-	// asked and spare are the followers that have been asked, and the others.
-	asked, spare []string
+	// followers are in the order in which to ask them, and so many have been asked.
+	followers []string
+	asked     int
 	// rest is how long after the last call for terms the poll may wait to share the next.
 	rest time.Duration
+
+	// These are the memory of heard and followers, in a shard of the usual size.
+	heardRoom     [4]proto.MemberTerm
+	followersRoom [2]string
 }
 
 // PollTerms asks as many followers as are needed, or returns nil if too few are alive. A node asks
@@ -82,6 +87,7 @@ func (s *Shard) PollTerms(followers []string, need int, rest time.Duration) *Ter
 		s.firstFollower.Add(1)
 	}
 	p := &TermPoll{shard: s, answers: make(chan []proto.MemberTerm, len(followers)), first: s.firstFollower.Load(), rest: rest}
+	p.heard, p.followers = p.heardRoom[:0], p.followersRoom[:0]
 	local := s.Local()
 	var slow []string
 	for i := range followers {
@@ -89,14 +95,14 @@ func (s *Shard) PollTerms(followers []string, need int, rest time.Duration) *Ter
 		case local != nil && addr == local.Addr():
 			p.heard = append(p.heard, local.CurrentTerm())
 		case s.Pool.Calls.Healthy(addr):
-			p.spare = append(p.spare, addr)
+			p.followers = append(p.followers, addr)
 		case s.Pool.Calls.Alive(addr):
 			slow = append(slow, addr)
 		}
 	}
-	p.spare = append(p.spare, slow...)
+	p.followers = append(p.followers, slow...)
 	need = max(need-len(p.heard), 0)
-	if need > len(p.spare) {
+	if need > len(p.followers) {
 		return nil
 	}
 	p.ask(need)
@@ -104,11 +110,10 @@ func (s *Shard) PollTerms(followers []string, need int, rest time.Duration) *Ter
 }
 
 func (p *TermPoll) ask(count int) {
-	for _, addr := range p.spare[:count] {
+	for _, addr := range p.followers[p.asked:][:count] {
 		p.shard.Pool.AskTerms(addr, p.rest, p.answers)
 	}
-	p.asked = append(p.asked, p.spare[:count]...)
-	p.spare, p.pending = p.spare[count:], p.pending+count
+	p.asked, p.pending = p.asked+count, p.pending+count
 }
 
 // Confirms waits until the terms bear out a claim, or it is clear that they will not do so soon. If those
@@ -125,7 +130,7 @@ func (p *TermPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 				break
 			}
 			p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
-			p.ask(len(p.spare))
+			p.ask(len(p.followers) - p.asked)
 			hasAskedAll, limit = true, p.rest+timeouts.Failover
 		}
 		confirmed = p.await(ctx, cl, limit)
@@ -140,7 +145,7 @@ func (p *TermPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 func (p *TermPoll) mayAskAgain() bool {
 	pool := p.shard.Pool
 	isAtFault := func(addr string) bool { return !pool.Calls.Healthy(addr) }
-	return p.pending == 0 || slices.ContainsFunc(p.asked, isAtFault) || pool.Allowance.Spend(1)
+	return p.pending == 0 || slices.ContainsFunc(p.followers[:p.asked], isAtFault) || pool.Allowance.Spend(1)
 }
 
 func (p *TermPoll) await(ctx context.Context, cl proto.LeaderClaim, limit time.Duration) bool {
@@ -169,9 +174,11 @@ func (p *TermPoll) await(ctx context.Context, cl proto.LeaderClaim, limit time.D
 func (s *Shard) PollFollowers(leader string) *TermPoll {
 	state := s.Pool.Catalog.State()
 	members := state.Shards[s.ID].Members
-	addrs := make([]string, len(members))
-	for i, id := range members {
-		addrs[i] = state.Nodes[id].Addr
+	followers := make([]string, 0, 4)
+	for _, id := range members {
+		if addr := state.Nodes[id].Addr; addr != leader {
+			followers = append(followers, addr)
+		}
 	}
-	return s.PollTerms(slices.DeleteFunc(addrs, func(addr string) bool { return addr == leader }), len(members)/2, 0)
+	return s.PollTerms(followers, len(members)/2, 0)
 }

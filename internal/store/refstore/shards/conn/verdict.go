@@ -2,7 +2,6 @@ package conn
 
 import (
 	"cmp"
-	"container/list"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,28 +94,55 @@ func (p *Pool) LateShards() (ids []cluster.ShardID) {
 	return ids
 }
 
-// waits has the times at which a node's calls to a shard began, for as long as they are unanswered.
+// waits has a node's unanswered calls to a shard, in the order in which they began.
 type waits struct {
 	mu     sync.Mutex
-	began  list.List // of *time.Time, in order
+	last   *Wait
 	oldest atomic.Pointer[time.Time]
 }
 
-// Await counts a call that should be quick as unanswered, until answered is called.
-func (s *Shard) Await() (answered func()) {
-	w, now := &s.waits, new(time.Now())
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	place := w.began.PushBack(now)
-	w.oldest.CompareAndSwap(nil, now)
-	return func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.began.Remove(place)
-		if first := w.began.Front(); first != nil {
-			w.oldest.Store(first.Value.(*time.Time))
-		} else {
-			w.oldest.Store(nil)
-		}
+// Wait is one of those calls.
+type Wait struct {
+	among      *waits
+	began      time.Time
+	prev, next *Wait
+	ended      bool
+}
+
+// Await counts a call that should be quick as unanswered, until its Wait ends.
+func (s *Shard) Await() *Wait {
+	all := &s.waits
+	w := &Wait{among: all, began: time.Now()}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.link(all.last, w)
+	all.link(w, nil)
+	return w
+}
+
+// End may be called more than once.
+func (w *Wait) End() {
+	w.among.mu.Lock()
+	defer w.among.mu.Unlock()
+	if !w.ended {
+		w.among.link(w.prev, w.next)
+		w.prev, w.next, w.ended = nil, nil, true
+	}
+}
+
+// link makes two neighbours, of which either may be an end of the list.
+func (all *waits) link(prev, next *Wait) {
+	if next != nil {
+		next.prev = prev
+	} else {
+		all.last = prev
+	}
+	switch {
+	case prev != nil:
+		prev.next = next
+	case next != nil:
+		all.oldest.Store(&next.began)
+	default:
+		all.oldest.Store(nil)
 	}
 }
