@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -24,6 +25,8 @@ const (
 	// forwardedFetchRate is about the most fetches of one branch that all gateways together send to its shard's leader
 	// in a second. They serve the others themselves, from their caches.
 	forwardedFetchRate, forwardedFetchBurst = 1000, 2000
+	// replyBytes is room for the rest of most replies, beside their answers.
+	replyBytes = 128
 )
 
 // maxForwardedHaves bounds a fetch that goes to a leader, and outputBytes its answer.
@@ -56,6 +59,8 @@ type fetchRequest struct {
 	revision int64
 	// urlScope and urlBranch say which tags the caller is listed.
 	urlScope, urlBranch string
+	// checksTags says that the gateway is reading the tags meanwhile, and will take the draft of a bundle.
+	checksTags bool
 }
 
 func (r *fetchRequest) fields(c *message.Codec) {
@@ -67,10 +72,22 @@ func (r *fetchRequest) fields(c *message.Codec) {
 	message.Int(c, 6, &r.revision)
 	message.Text(c, 7, &r.urlScope)
 	message.Text(c, 8, &r.urlBranch)
+	message.Bool(c, 9, &r.checksTags)
+}
+
+type fetchReply struct {
+	answer shortAnswer
+	// unchecked, if the answer is a draft, are its commits.
+	unchecked []object.ID
+}
+
+func (r *fetchReply) fields(c *message.Codec) {
+	message.Bytes(c, 1, (*[]byte)(&r.answer))
+	message.IDs(c, 2, &r.unchecked)
 }
 
 // fetchAtLeader has a plain fetch of one branch answered by the leader of its shard, and reports whether it was.
-func (g *Gateway) fetchAtLeader(ctx context.Context, x *exchange, req fetch.Request) bool {
+func (g *Gateway) fetchAtLeader(ctx context.Context, x *exchange, req *fetch.Request) bool {
 	args := req.Args
 	isPlainPull := len(args.Wants) == 1 && !args.Deepens() && len(args.Haves) != 0
 	if !isPlainPull || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
@@ -78,6 +95,10 @@ func (g *Gateway) fetchAtLeader(ctx context.Context, x *exchange, req fetch.Requ
 	}
 	if args.Filter != "" && x.Quota != nil {
 		return false // The leader would not charge for its notes.
+	}
+	checksTags := args.IncludeTag && !x.Selects()
+	if checksTags {
+		req.Tags = g.Lister.BeginTags(x.Repo)
 	}
 	ref := g.Fetcher.RefOf(ctx, x.Repo, args.Wants[0])
 	if ref == "" {
@@ -93,14 +114,17 @@ func (g *Gateway) fetchAtLeader(ctx context.Context, x *exchange, req fetch.Requ
 	_ = packets.Send() // A buffer takes anything.
 
 	request := fetchRequest{
-		forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes(), req.Caller, g.Catalog.State().Revision, x.Scope, x.Branch,
+		forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes(), req.Caller, g.Catalog.State().Revision, x.Scope, x.Branch, checksTags,
 	}
-	reply, err := g.Forwarder.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
-	var answer shortAnswer
-	if err != nil || message.Decode(reply, answer.fields) != nil {
+	encoded, err := g.Forwarder.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
+	var reply fetchReply
+	if err != nil || message.Decode(encoded, reply.fields) != nil {
 		return false
 	}
-	_, _ = x.out.Write(answer) // The output keeps its failure.
+	if isDraft := len(reply.unchecked) > 0; isDraft && !req.NeedsNoTag(ctx, reply.unchecked) {
+		return false
+	}
+	_, _ = x.out.Write(reply.answer) // The output keeps its failure.
 	return true
 }
 
@@ -137,23 +161,24 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	req.Long = func(context.Context) error { return forward.ErrDeclined }
 	buf := outputBuffers.Get().(*[maxOutputBytes]byte)
 	defer outputBuffers.Put(buf)
-	answer := shortAnswer(buf[:0])
+	reply, bundled := fetchReply{answer: buf[:0]}, bytes.NewBuffer(buf[:0])
 	var served fetch.Served
-	if bundled := bytes.NewBuffer(answer); g.Fetcher.ServeBundle(ctx, bundled, req) {
-		answer = bundled.Bytes()
+	if asked.checksTags {
+		reply.unchecked = g.Fetcher.DraftBundle(bundled, req)
+	}
+	if len(reply.unchecked) > 0 || !asked.checksTags && g.Fetcher.ServeBundle(ctx, bundled, req) {
+		reply.answer = bundled.Bytes()
 	} else {
-		served, err = g.Fetcher.ServeV2(ctx, &answer, req)
+		served, err = g.Fetcher.ServeV2(ctx, &reply.answer, req)
 	}
 	if needsListing || !served.Trunk.IsZero() || g.mayHaveMissedRevocation(asked.revision) {
 		return nil, forward.ErrDeclined
 	}
-	return message.Append(rpc.ReplyBuffer(len(answer)+16), answer.fields), err
+	return message.Append(rpc.ReplyBuffer(len(reply.answer)+replyBytes), reply.fields), err
 }
 
 // shortAnswer takes up to outputBytes.
 type shortAnswer []byte
-
-func (a *shortAnswer) fields(c *message.Codec) { message.Bytes(c, 1, (*[]byte)(a)) }
 
 func (a *shortAnswer) Write(p []byte) (int, error) {
 	if len(*a)+len(p) > outputBytes {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,6 +45,8 @@ type pair struct {
 	tip       object.ID
 	// scatter has the gateway forget what it listed, as if each request reached another.
 	scatter atomic.Bool
+	// attachesNothing has the gateway learn only a tip's name from its listing.
+	attachesNothing atomic.Bool
 }
 
 type ownerCatalog struct {
@@ -114,7 +117,12 @@ func newPair(t *testing.T) *pair {
 		config.Lister = advertise.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
 		config.Fetcher = fetch.New(c.Store, fetch.Config{})
 		if self == 1 {
-			p.Cluster.Refs.Attacher = config.Fetcher.AttachLastPush
+			p.Cluster.Refs.Attacher = func(ctx context.Context, e refstore.Entry, held string) []byte {
+				if p.attachesNothing.Load() {
+					return nil
+				}
+				return config.Fetcher.AttachLastPush(ctx, e, held)
+			}
 		}
 		config.PolicyWatermark = watermark
 		owner := ownerCatalog{p.Catalog, listener.Addr().String()}
@@ -207,6 +215,35 @@ func TestAnOwnerAnswersAFetchByIDFromItsBundle(t *testing.T) {
 		}
 	}
 	t.Error("the leader always read the record again")
+}
+
+func TestAGatewayReadsTheTagsWhileAnOwnerAnswersFromItsBundle(t *testing.T) {
+	p := newPair(t)
+	p.attachesNothing.Store(true)
+	ahead, behind := p.clone(), p.clone()
+	// A clone of one branch does not go back for a tag that its pack lacks.
+	cloneTopic := func() (tags string) {
+		dir := filepath.Join(t.TempDir(), "topic")
+		behind.Run("clone", "--bare", "--reference", ".", "--single-branch", "--branch", "topic", p.url, dir)
+		return behind.Run("-C", dir, "tag")
+	}
+	for try := 0; ; try++ { // On a busy machine the bundle may expire.
+		p.push()
+		p.replica.Store(&p.Cluster.Refs.Read(t.Context(), refstore.Query{Key: p.Cluster.Record(topic).Key})[0].Entry)
+		p.fetch(ahead)
+		before := p.readByLeader.Load() + p.touched.Load()
+		if cloneTopic(); p.readByLeader.Load()+p.touched.Load() == before {
+			break
+		} else if try == 30 {
+			t.Fatal("the leader always read the seal, or the gateway the branch")
+		}
+		p.fetch(behind)
+	}
+	tag := p.Client.Tag("v1", p.tip)
+	p.Cluster.Push("refs/tags/v1", tag, p.Client.Pack(tag, p.tip))
+	if got := cloneTopic(); got != "v1" {
+		t.Errorf("the clone has the tags %q", got)
+	}
 }
 
 func TestAnOwnerDoesNotListFromItsOwnReplica(t *testing.T) {

@@ -76,7 +76,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		req := g.fetchRequest(ctx, x, args)
 		notice, told := g.Lister.Notice(ctx, x.Caller)
 		req.Notice += notice
-		if notice == "" && (g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtLeader(ctx, x, req)) {
+		if notice == "" && (g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtLeader(ctx, x, &req)) {
 			told(false)
 			return nil
 		}

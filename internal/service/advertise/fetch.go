@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -249,13 +250,9 @@ func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 		return v.branchTags(ctx, c)
 	}
 	s := v.stateOf(c.Repo)
-	var annotated []refdb.Tip
-	if !s.hidesAll(tags) {
-		listing, err := v.refreshTags(s).Wait(ctx)
-		if err != nil {
-			return nil, err
-		}
-		annotated = listing.annotated
+	annotated, err := v.BeginTags(c.Repo)(ctx)
+	if err != nil {
+		return nil, err
 	}
 	prefix := c.Scope
 	if prefix != "" && strings.HasPrefix(tags, prefix) {
@@ -271,6 +268,22 @@ func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	annotated = slices.Concat(annotated, slices.DeleteFunc(more, func(tip refdb.Tip) bool { return tip.Peeled.IsZero() || !s.unlisted.Contains(tip.Ref) }))
 	slices.SortStableFunc(annotated, refdb.ByPeeled)
 	return annotated, nil
+}
+
+// BeginTags is Tags for a URL that asks for no ref. It begins the read, and returns the function that waits for that.
+func (v *Lister) BeginTags(repo *cluster.Repo) func(context.Context) ([]refdb.Tip, error) {
+	s := v.stateOf(repo)
+	if s.hidesAll(tags) {
+		return func(context.Context) ([]refdb.Tip, error) { return nil, nil }
+	}
+	refresh := v.refreshTags(s)
+	return func(ctx context.Context) ([]refdb.Tip, error) {
+		listing, err := refresh.Wait(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return listing.annotated, nil
+	}
 }
 
 // Listed yields all that the caller's URL lists, in name order, for a search. Of too many own refs it has the latest.

@@ -198,23 +198,43 @@ func (f *Fetcher) bundle(repo *cluster.Repo, ref string) *bundle {
 // ServeBundle answers a fetch command of version 2 from a bundle, if this node has one that fits, and reports
 // whether it did. A failure to write is left to w.
 func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request) bool {
+	b := f.bundleThatFits(request)
+	if b == nil || !request.NeedsNoTag(ctx, b.commits) {
+		return false
+	}
+	b.write(w, request)
+	return true
+}
+
+// DraftBundle is ServeBundle for a node that leaves the tags to another. It returns the commits that it has written, if any. The answer
+// must go to the client only if the request NeedsNoTag for those.
+func (f *Fetcher) DraftBundle(w io.Writer, request Request) (commits []object.ID) {
+	b := f.bundleThatFits(request)
+	if b == nil || len(b.commits) == 0 {
+		return nil
+	}
+	b.write(w, request)
+	return b.commits
+}
+
+func (f *Fetcher) bundleThatFits(request Request) *bundle {
 	args := request.Args
 	if len(args.Wants) != 1 {
-		return false
+		return nil
 	}
 	b := f.awaited.take(tipKey{eraOf(request.Repo), args.Wants[0]}, min(awaitedTTL, f.store.RefDB.Grace()/2))
 	if b == nil {
 		b = f.bundle(request.Repo, f.namedRef(request.Repo, args.Wants[0]))
 	}
 	if b == nil || !b.fits(args) || needsOffsets(args) {
-		return false
+		return nil
 	}
-	tags, err := request.offeredTags(ctx)
-	if err != nil || slices.ContainsFunc(b.commits, func(id object.ID) bool { return len(tagsAt(tags, id)) > 0 }) {
-		return false
-	}
+	return b
+}
+
+func (b *bundle) write(w io.Writer, request Request) {
 	packets := protocol.NewWriter(w)
-	if !args.Done {
+	if !request.Args.Done {
 		writeAcknowledgments(packets, b.prerequisites, true)
 	}
 	packets.Line("packfile")
@@ -224,7 +244,6 @@ func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request)
 	_, _ = band.Write(b.pack)
 	_ = band.Close()
 	countPack("bundle", b.objects, int64(len(b.pack)))
-	return true
 }
 
 // fits reports whether a bundle is the answer to a request. The client must have each prerequisite and all that

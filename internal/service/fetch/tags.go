@@ -22,6 +22,12 @@ func (r *Request) offeredTags(ctx context.Context) ([]refdb.Tip, error) {
 	return r.Tags(ctx)
 }
 
+// NeedsNoTag reports whether a pack of just some commits is known to lack no tag that the client would take.
+func (r *Request) NeedsNoTag(ctx context.Context, commits []object.ID) bool {
+	tags, err := r.offeredTags(ctx)
+	return err == nil && !slices.ContainsFunc(commits, func(id object.ID) bool { return len(tagsAt(tags, id)) > 0 })
+}
+
 // tagsAt returns the offered tags that point at an object.
 func tagsAt(tags []refdb.Tip, id object.ID) []refdb.Tip {
 	first, _ := slices.BinarySearchFunc(tags, refdb.Tip{Peeled: id}, refdb.ByPeeled)
