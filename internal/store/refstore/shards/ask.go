@@ -13,8 +13,8 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// asker makes one trip for some queries.
-type asker func(context.Context, []refstore.Query) (proto.ReadReply, error)
+// asker makes one trip for the queries of so many readers.
+type asker func(ctx context.Context, queries []refstore.Query, readers int) (proto.ReadReply, error)
 
 func newReadBatcher(ask asker) batch.Batcher[*readPart] {
 	return batch.Batcher[*readPart]{
@@ -31,7 +31,7 @@ func (ask asker) read(parts []*readPart) {
 	queries, places := combine(parts)
 	ctx, cancel := timeouts.WithLimit(context.Background(), timeouts.ShardCall-waited, patience)
 	defer cancel()
-	answers, err := ask(ctx, queries)
+	answers, err := ask(ctx, queries, len(parts))
 	for _, part := range parts {
 		if err != nil {
 			part.fail(err)
@@ -80,22 +80,25 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 	return queries, places
 }
 
-func (s *shard) ask(ctx context.Context, queries []refstore.Query) (proto.ReadReply, error) {
+func (s *shard) ask(ctx context.Context, queries []refstore.Query, readers int) (proto.ReadReply, error) {
 	var reply proto.ReadReply
-	if err := s.Repeat(ctx, s.methodFor(queries), proto.EncodeQueries(queries), reply.Fields); err != nil {
+	if err := s.Repeat(ctx, s.methodFor(queries, readers), proto.EncodeQueries(queries), reply.Fields); err != nil {
 		return nil, err
 	}
 	return reply, s.pair(queries, reply)
 }
 
-// methodFor chooses who collects the terms. A call for them saves a trip and the leader's rest. That is always worth it for a hot
-// key, since nearly every request on the node waits for that call. Fetches' other reads are spread over all shards, so few of one
-// node's could share one. A node that is busy with those leaves the terms to the leaders, unless it has a term of its own.
-func (s *shard) methodFor(queries []refstore.Query) proto.Method {
-	switch {
-	case slices.ContainsFunc(queries, isHot):
+// manyReaders of a hot key are worth a call for terms. Each may stand for several requests.
+const manyReaders = 4
+
+// methodFor chooses who collects the terms. A call for them saves a trip and the leader's rest, which is worth it even on full machines
+// if many wait for a hot key. Fetches' other reads are spread over all shards, so few of one node's could share such a call. A node
+// that is busy with those leaves the terms to the leaders, unless it has a term of its own.
+func (s *shard) methodFor(queries []refstore.Query, readers int) proto.Method {
+	switch hasHot := slices.ContainsFunc(queries, isHot); {
+	case hasHot && readers >= manyReaders:
 		return proto.MethodHotRead
-	case !queries[0].Unhurried && !slices.ContainsFunc(queries, hasAttachment):
+	case hasHot, !queries[0].Unhurried && !slices.ContainsFunc(queries, hasAttachment):
 		return proto.MethodRead
 	}
 	last := s.client.askedForFetch.Swap(new(time.Now()))

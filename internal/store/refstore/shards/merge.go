@@ -101,9 +101,8 @@ func (s *shard) outcomeOf(p *mergePart) (_ refstore.Merged, again bool) {
 	return refstore.Merged{Held: p.answer.Held, Err: p.answer.Err(s.ID)}, false
 }
 
-// enqueueMerge counts a merge's call as two trips, since the leader makes one too.
 func (s *shard) enqueueMerge(p *mergePart) {
-	if !s.merges.AddUnhurried(p, s.merging.restOf(s.client.fetchRest(s.merges.Usual()/2))) {
+	if !s.merges.AddUnhurried(p, s.merging.restOf(s.client.mergeRest(s.merges.Usual()))) {
 		p.err = errTooManyReaders
 		p.answered <- p
 	}

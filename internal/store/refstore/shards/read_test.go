@@ -42,10 +42,11 @@ func TestABatchAsksOnceForWhatManyCallersWant(t *testing.T) {
 	}
 }
 
-func TestACallLeavesItsTermsToTheLeaderOnlyIfAllItsReadersCanWait(t *testing.T) {
+func TestWhoCollectsACallsTermsDependsOnItsReaders(t *testing.T) {
 	inFleet(t, 3, func(t *testing.T, f *fleet) {
 		s := f.gateways[0].shardOf(f.key().Slot())
 		hurried, unhurried := []refstore.Query{{Key: f.key()}}, []refstore.Query{{Key: f.key(), Unhurried: true}}
+		hot := []*readPart{{queries: []refstore.Query{{Key: f.key(), Hot: true, Unhurried: true}}}}
 		for i, c := range []struct {
 			parts []*readPart
 			want  proto.Method
@@ -53,10 +54,26 @@ func TestACallLeavesItsTermsToTheLeaderOnlyIfAllItsReadersCanWait(t *testing.T) 
 			{[]*readPart{{queries: unhurried}}, proto.MethodRead}, // The node is not yet busy.
 			{[]*readPart{{queries: unhurried}, {queries: unhurried}}, proto.MethodSharedRead},
 			{[]*readPart{{queries: unhurried}, {queries: hurried}}, proto.MethodRead},
+			{hot, proto.MethodRead},
+			{slices.Repeat(hot, manyReaders), proto.MethodHotRead},
 		} {
-			if queries, _ := combine(c.parts); len(queries) != 1 || s.methodFor(queries) != c.want {
+			if queries, _ := combine(c.parts); len(queries) != 1 || s.methodFor(queries, len(c.parts)) != c.want {
 				t.Errorf("batch %d is not one query, by %s", i, c.want.Name)
 			}
+		}
+	})
+}
+
+type crowdedLink struct{ fleetLink }
+
+func (crowdedLink) Queueing() time.Duration { return 10 * time.Millisecond }
+
+func TestMergesRestLongerWhileRepliesQueue(t *testing.T) {
+	inFleet(t, 24, func(t *testing.T, f *fleet) {
+		const call = 2 * time.Millisecond
+		quiet, crowded := f.gateways[0], NewClient(crowdedLink{fleetLink{f, "gateway0"}}, f)
+		if quiet.mergeRest(call) != call || crowded.mergeRest(call) != 2*call {
+			t.Errorf("they rest for %v, and then for %v", quiet.mergeRest(call), crowded.mergeRest(call))
 		}
 	})
 }

@@ -70,10 +70,10 @@ func (s *shard) pickRelays() (addrs []string) {
 
 // askByRelay is ask through a relay. A relay is most often late because the leader is busy, and that would be swamped if every gateway
 // then called it. So the shard is asked only if the relays are silent, or cannot reach it.
-func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) (proto.ReadReply, error) {
+func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query, readers int) (proto.ReadReply, error) {
 	c, addrs := s.client, s.pickRelays()
 	if len(addrs) == 0 {
-		return s.ask(ctx, queries)
+		return s.ask(ctx, queries, readers)
 	}
 	defer s.Await().End()
 	var isLate atomic.Bool
@@ -94,7 +94,7 @@ func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) (proto
 	case isLate.Load(), ctx.Err() != nil:
 		return nil, errLate
 	}
-	return s.ask(ctx, queries)
+	return s.ask(ctx, queries, readers)
 }
 
 // errLate is for a call that another gateway made for this one, to shards that are up.

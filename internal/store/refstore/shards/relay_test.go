@@ -169,7 +169,7 @@ func TestWhileRepliesQueueAGatewayAsksForNoTerms(t *testing.T) {
 	}
 }
 
-func TestTheTermsOfAHotKeyAreAskedForBesideItHoweverRepliesQueue(t *testing.T) {
+func TestACallThatManyShareAsksForItsTermsHoweverRepliesQueue(t *testing.T) {
 	t.Parallel()
 	const rounds = 10
 	r := shardtest.Start(t, replica.NewServer, 1, 1, 3)
@@ -178,9 +178,10 @@ func TestTheTermsOfAHotKeyAreAskedForBesideItHoweverRepliesQueue(t *testing.T) {
 	r.Queueing.Store(int64(10 * time.Millisecond))
 	for round := range rounds {
 		want := f.Set(f.Key("x"), fmt.Sprint(round))
-		got := client.Read(t.Context(), refstore.Query{Key: want.Key, Hot: true, Unhurried: true})[0]
-		if got.Err != nil || got.Version != want.Version {
-			t.Fatalf("read %+v after writing %+v", got, want)
+		var got proto.ReadReply
+		err := client.Shard(1).Call(t.Context(), proto.MethodHotRead, proto.EncodeQueries([]refstore.Query{{Key: want.Key}}), got.Fields)
+		if err != nil || got[0].Version != want.Version {
+			t.Fatalf("read %+v after writing %+v: %v", got, want, err)
 		}
 	}
 	if asked := calls.of(proto.MethodTerms); asked < rounds/2 {

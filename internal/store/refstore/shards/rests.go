@@ -23,6 +23,15 @@ func (c *Client) fetchRest(trip time.Duration) time.Duration {
 	return min(time.Duration(len(state.Nodes)*len(state.Shards))*restPerLink, maxFetchRest, 2*trip)
 }
 
+// mergeRest counts a merge's call as two trips, since the leader makes one too. But while cores are short, merges are the most
+// numerous calls, and rest as long for theirs as reads do.
+func (c *Client) mergeRest(call time.Duration) time.Duration {
+	if c.Crowded() {
+		return c.fetchRest(call)
+	}
+	return c.fetchRest(call / 2)
+}
+
 // quietReads is how many unhurried reads may follow each other at once, as one fetch's do.
 const quietReads = 4
 
