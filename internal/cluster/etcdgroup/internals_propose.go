@@ -10,8 +10,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"coppice.dev/coppice/internal/cluster/message"
 )
 
 // Proposing a transaction.
@@ -35,10 +33,10 @@ func encodeEntry(txn *PlainTxn, sideloads []Sideload, id uint64) []byte {
 	}
 	data := make([]byte, 0, room+txnBytes)
 	for _, blob := range sideloads {
-		data = append(message.AppendHeader(data, nameField, len(blob.Name)), blob.Name...)
+		data = append(appendLength(data, nameField, len(blob.Name)), blob.Name...)
 	}
-	data = txn.appendTo(message.AppendHeader(data, txnField, txnBytes))
-	return appendNumber(message.AppendHeader(data, headerField, 1+protowire.SizeVarint(id)), idField, int64(id))
+	data = txn.appendTo(appendLength(data, txnField, txnBytes))
+	return appendNumber(appendLength(data, headerField, 1+protowire.SizeVarint(id)), idField, int64(id))
 }
 
 // propose returns once this member has applied the transaction.

@@ -3,8 +3,6 @@ package etcdgroup
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"coppice.dev/coppice/internal/cluster/message"
 )
 
 // A PlainTxn is a transaction of the only kind that a shard needs. It is logged as etcd's TxnRequest, but is encoded and decided
@@ -82,12 +80,12 @@ func (s Op) request() (_ protowire.Number, bytes int) {
 // appendTo appends the TxnRequest.
 func (t *PlainTxn) appendTo(b []byte) []byte {
 	for _, c := range t.If {
-		b = appendNumber(message.AppendHeader(b, compareField, c.bytes()), targetField, int64(pb.Compare_MOD))
+		b = appendNumber(appendLength(b, compareField, c.bytes()), targetField, int64(pb.Compare_MOD))
 		b = appendNumber(appendBytes(b, comparedKeyField, c.Key), revisionField, c.Revision)
 	}
 	for _, s := range t.Then {
 		field, bytes := s.request()
-		switch b = message.AppendHeader(message.AppendHeader(b, successField, fieldBytes(bytes)), field, bytes); field {
+		switch b = appendLength(appendLength(b, successField, fieldBytes(bytes)), field, bytes); field {
 		case nestedField:
 			b = s.Nested.appendTo(b)
 		case deleteField:
@@ -99,8 +97,13 @@ func (t *PlainTxn) appendTo(b []byte) []byte {
 	return b
 }
 
+// appendLength begins a field of so many bytes. Package message will not do for what is stored, since it may add fields of its own.
+func appendLength(b []byte, field protowire.Number, bytes int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(bytes))
+}
+
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
-	return append(message.AppendHeader(b, field, len(value)), value...)
+	return append(appendLength(b, field, len(value)), value...)
 }
 
 func appendNumber(b []byte, field protowire.Number, value int64) []byte {
