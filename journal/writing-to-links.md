@@ -20,7 +20,8 @@ These ran on the 24 machines, at 90% of the target, on the code of 0.5 with its 
 | A wait of 3 ms | 13.6; 22.4 | 68 | 42 | 109; 173 |
 | Taking turns, for up to 8 ms | 14.0; 23.7 | 63 | 49 | 100; 143 |
 
-Two spare threads are enough, and cost less than four. More slack has a price only on an idle node: at 100 units a second on three nodes, a fetch took 7.3 ms where it had taken 6.2.
+Two spare threads are enough, and cost less than four. The two changes ran together only on three local nodes, at 500 units a second: 8.7 ms of CPU against 9.7, and a fetch of 11.8 ms against 10.8.
+More slack has a price only on an idle node: at 100 units a second on three nodes, a fetch took 7.3 ms where it had taken 6.2.
 Nodes with under six threads keep 1 ms, since an fsync holds its thread until the scheduler's monitor has looked twice.
 
 ## What was built
@@ -38,7 +39,7 @@ The wait can therefore grow with the queueing: beats are half of that apart, fro
 | A beat each 2 ms, which wakes the links' goroutines | -11% | 8.6 | 27; 31 |
 | **The drum writes** | -14% | 8.5 | 26; 30 |
 
-Three nodes have far busier links than 24, so the drum gains more here. It was not timed against the sleep that it replaced, except once side by side with too little queueing for either to show.
+A second run gave the third row only 0 to 2% of CPU, and 10 to 15% of latency. Three nodes have far busier links than 24, so the drum gains more here. It was not timed against the sleep that it replaced, except once side by side with too little queueing for either to show.
 
 **Trims,** each by its share of the profile, and not timed: an eighth as many samples of the heap (0.5%), no closing alert to a client of TLS that has left (0.3% of an ordinary day, and two packets),
 the date formatted once a second (0.2%), and a call's context that is no child of its link's (0.2%).

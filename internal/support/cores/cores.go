@@ -12,8 +12,8 @@ var Count = runtime.GOMAXPROCS(0)
 // Threads is how many goroutines may run at once, after Oversubscribe.
 var Threads = threadsFor(Count, runtime.NumCPU(), os.Getenv("GOMAXPROCS"))
 
-// maxSpareThreads is about how many of a node's threads are ever in an fsync at once.
-const maxSpareThreads = 4
+// maxSpareThreads is about how many of a busy node's threads are in an fsync at once. More would only be woken for nothing.
+const maxSpareThreads = 2
 
 // Oversubscribe lets more goroutines run at once than there are cores. A thread keeps its place in Go's scheduler for the
 // first milliseconds of an fsync, and whenever the kernel runs something else. On four cores, that left goroutines

@@ -7,7 +7,7 @@ func TestOnlyAProcessWithTheWholeMachineHasSpareThreads(t *testing.T) {
 		cores, ofMachine int
 		chosen           string
 		threads          int
-	}{{2, 2, "", 4}, {4, 4, "", 8}, {32, 32, "", 36}, {4, 32, "", 4}, {4, 4, "4", 4}} {
+	}{{2, 2, "", 4}, {4, 4, "", 6}, {32, 32, "", 34}, {4, 32, "", 4}, {4, 4, "4", 4}} {
 		if threads := threadsFor(c.cores, c.ofMachine, c.chosen); threads != c.threads {
 			t.Errorf("%+v has %d threads", c, threads)
 		}
