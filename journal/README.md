@@ -216,6 +216,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [full-size](full-size.md): Does it hold 600 GB?
 - [cheap-requests](cheap-requests.md): What a request costs outside storage, by HTTP, HTTPS and SSH, and what idle nodes cost.
 - [wake-ups](wake-ups.md): Why a half-busy cluster spends more CPU on each push.
+- [writing-to-links](writing-to-links.md): Senders that write their own frames, a shared beat, and threads and timer slack set by trial.
 - [collector](collector.md): How much room the garbage collector gets.
 - [key-index](key-index.md): An index of keys without pointers, in place of etcd's.
 - [scaling-out](scaling-out.md): What limits a large cluster.
