@@ -11,6 +11,6 @@ With room back, five pushes were acknowledged. Once the disk had been mounted af
 
 **Fix.** Before it starts, a member reads its log's last file, drops the cache, reads it again, and writes and syncs whatever differs. Such entries are as good as ones whose sync was slow.
 
-**Cost.** Each start of a member reads 16 MiB twice, most of it unwritten, and syncs twice. The database and the packs' segments were not tried under this fault.
+**Cost.** Each start of a member reads 16 MiB twice, most of it unwritten, and syncs twice. The database was not tried under this fault. [The packs' segments had the same hole](failed-sync-of-a-pack-loses-pushes.md).
 
 **Test.** `TestAMemberMakesDurableWhatOnlyThePageCacheHasOfItsLog`, which needs to mount a disk.

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/durable"
 )
 
 const (
@@ -79,14 +80,22 @@ func (l *Log) Replay(ctx context.Context, from, to Place, found func(Record) err
 	return err
 }
 
+// makeDurable is for the records that only the kernel's memory has, since their process was killed or their sync failed.
+func makeDurable(segment *os.File) error {
+	err := durable.Resync(segment)
+	if failed, ok := errors.AsType[*os.PathError](err); ok && failed.Op == "read" && BadFile(err) {
+		return segment.Sync() // The records before the damage are still wanted.
+	}
+	return err
+}
+
 func (l *Log) replaySegment(at Place, size int64, found func(Record) error) error {
-	f, err := os.Open(l.path(at.Segment))
+	f, err := os.OpenFile(l.path(at.Segment), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	// A process that was killed may have left records that only the kernel's memory has.
-	if err := f.Sync(); err != nil {
+	if err := makeDurable(f); err != nil {
 		return err
 	}
 	in := bufio.NewReaderSize(io.NewSectionReader(f, at.Offset, size-at.Offset), MaxPackBytes)
