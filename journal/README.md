@@ -84,6 +84,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [small-fetches](small-fetches.md): A small fetch in two round trips.
 - [asking-less](asking-less.md): Fewer calls for a push and a fetch, notices for tags, and relays for watches.
 - [hot-reads](hot-reads.md): Why some reads of trunk cannot go, aggregators, and hints that ride on other calls.
+- [reads-in-series](reads-in-series.md): What each request waited for, and why a fetch takes four trips.
 - [deepening](deepening.md): Which commits `--deepen` moves.
 - [feed](feed.md): Each shard's changes with durable cursors, and an index whose miss is proof.
 - [fetching-by-id](fetching-by-id.md): Serving what was listed, and finding a commit by its id.

@@ -48,5 +48,6 @@ A mean of the replies that came missed [a leader that stalls](bugs/stalling-lead
   To go by each round's quickest reply would save three rounds. It was not built: with few replies, that is the mean again.
 - **With longer delays** the worst waits began late in the fault. We did not trace them. Several callers choose any peer that is alive, however slow.
 - **Commits wait for a core** behind clients' work: 55 ms at saturation, where an fsync takes 3. Go has no priorities, so only admission can help.
-- **A link that narrows** takes those six rounds too. On a busy machine the longest push then waited 0.9 to 2.1 s.
+- **A link that narrows** took those six rounds too, and on a busy machine the longest push waited 0.9 to 1.7 s in ten faults. A leader is now also replaced after two rounds that are 250 ms late, beyond thirty times the usual lag.
+  A ping also stays owed though earlier calls are answered. On quiet cores the longest then waited 0.6 to 1.0 s, in eight faults. The two slowest had lags of only 80 to 150 ms, and so still took six rounds.
 - **A machine at half speed** kept its share of clients, and the neighbour that inherited its lead then carried two shards. Both now [offload](offloading.md).

@@ -14,8 +14,8 @@ import (
 
 // Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group then
 // goes at that leader's pace. A hand-over would need the leader's disk, cores and links, which are what is
-// lacking. So the followers replace it. If a majority of the voters judge the leader very slow (see package rpc) and
-// each other not, they drop its messages and stand, as if it had fallen silent. Raft allows any
+// lacking. So the followers replace it. If a majority of the voters judge the leader very slow or far behind (see package
+// rpc) and each other not, they drop its messages and stand, as if it had fallen silent. Raft allows any
 // message to be lost, so a wrong judgement costs an election and no more.
 //
 // The old leader does not get the lead back until it has served its probation: Raft's pre-vote keeps it from unseating its
@@ -108,7 +108,7 @@ func (m *Member) slowVoters(context.Context, struct{}) ([]uint64, error) {
 
 func (m *Member) slowAmong(members Members) (slow []uint64) {
 	for _, member := range members {
-		if m.host.client.VerySlow(member.Addr) {
+		if m.host.client.VerySlow(member.Addr) || m.host.client.FarBehind(member.Addr) {
 			slow = append(slow, member.ID)
 		}
 	}

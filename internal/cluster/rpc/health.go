@@ -41,6 +41,9 @@ const (
 	// slow if it is late in stalledRounds of the last 32, by a wider margin, with each reply weighed by its wait. No pause
 	// to collect garbage lasts that long.
 	stalledRounds, stallMargin = 24, 25 * time.Millisecond
+	// A peer is far behind if it is late by these in two rounds in a row. That is as long as a leader may be silent, so a pause
+	// counts too.
+	farFactor, farMargin = 30, 250 * time.Millisecond
 	// Evidence that a peer is very slow lapses once there has been none for lapseRounds.
 	lapseRounds = 8
 	// An outlier stays one for a probation, which it serves by rounds in which it lags by half as much at most. Any
@@ -85,6 +88,13 @@ func (c *Client) Slow(addr string) bool {
 // Unlike Slow, it holds for any number of nodes, and ends as soon as the lag does.
 func (c *Client) VerySlow(addr string) bool {
 	return c.verdict(addr, (*record).isVerySlow)
+}
+
+// FarBehind reports whether a peer's replies take so long, at present, that it might as well be silent. A link that has narrowed
+// shows so before it is VerySlow, since its queue grows almost as fast as time passes.
+func (c *Client) FarBehind(addr string) bool {
+	p := c.known(addr)
+	return p != nil && p.health.farRounds.Load() >= 2 && p.health.isFresh(uptime())
 }
 
 // Lags reports whether a peer's latest replies have been very late, or are overdue. It may be too soon to call it VerySlow.
@@ -254,6 +264,8 @@ type record struct {
 	slow, verySlow, lags atomic.Bool
 	// pinged is when the first ping since the last reply was sent, or zero. weighed is when verySlow and lags were last set.
 	heard, pinged, weighed atomic.Int64
+	// farRounds counts those in a row in which it was far behind.
+	farRounds atomic.Int32
 
 	mu sync.Mutex
 	// The round under way has had so many replies, with this much lag in all.
@@ -350,6 +362,12 @@ func (r *record) judge(usual lag, compared bool, now time.Duration) (_ time.Dura
 func (r *record) weigh(mean lag, weighted time.Duration, usual lag, now time.Duration) (stalls bool) {
 	if !r.isFresh(now) {
 		r.veryLate, r.stalls = lateness{}, 0
+		r.farRounds.Store(0)
+	}
+	if mean.waited > usual.scaled(farFactor, farMargin).waited {
+		r.farRounds.Add(1)
+	} else {
+		r.farRounds.Store(0)
 	}
 	r.stalls <<= 1
 	if weighted > usual.scaled(veryLateFactor, stallMargin).waited {

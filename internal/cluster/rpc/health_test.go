@@ -224,6 +224,28 @@ func TestAPeerThatOwesAnAnswerIsVerySlowBeforeThatComes(t *testing.T) {
 	}
 }
 
+func TestAPeerWhoseQueueGrowsIsFarBehindBeforeItIsVerySlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		usual time.Duration
+		lags  []time.Duration
+		want  bool
+	}{
+		"a link narrows":           {ms, []time.Duration{100 * ms, 200 * ms, 300 * ms, 400 * ms}, true},
+		"it has caught up":         {ms, []time.Duration{300 * ms, 400 * ms, ms}, false},
+		"one long pause has ended": {ms, []time.Duration{900 * ms}, false},
+		"all machines are full":    {10 * ms, []time.Duration{300 * ms, 400 * ms, 500 * ms}, false},
+	} {
+		p := newPanel()
+		for _, waited := range c.lags {
+			p.rounds(1, c.usual, waited, c.usual)
+		}
+		p.peer("1").health.weighed.Store(int64(uptime() + time.Hour)) // The panel has a clock of its own.
+		if got := p.FarBehind("1"); got != c.want || p.FarBehind("0") || p.verySlow() != nil {
+			t.Errorf("%s: it is far behind: %v, and %v are very slow", name, got, p.verySlow())
+		}
+	}
+}
+
 // With one node of three dead, there is no other peer to compare with.
 func TestTheLastPeerThatAnswersCanRecover(t *testing.T) {
 	p := newPanel()

@@ -78,9 +78,13 @@ func (out *outbound) ping() {
 
 // pingAgain sends no ping while its last is on its way. Every node probes a slow peer, whose link may be full already.
 func (out *outbound) pingAgain() {
-	if last := out.probed.Load(); out.connected() && (last == 0 || uptime()-time.Duration(last) >= timeouts.Probe) {
+	switch last := out.probed.Load(); {
+	case !out.connected():
+	case last == 0 || uptime()-time.Duration(last) >= timeouts.Probe:
 		out.probed.Store(int64(uptime()))
 		out.ping()
+	default: // Replies to earlier calls may have come meanwhile, but the ping is still owed.
+		out.peer.health.pinged.CompareAndSwap(0, last)
 	}
 }
 

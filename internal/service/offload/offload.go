@@ -160,7 +160,7 @@ func (o *Offloader) Run(ctx context.Context) {
 	}
 }
 
-// read asks the takers, and some peers drawn at random. It leaves out those that do not answer within the round.
+// read asks the takers, and some peers drawn at random. It leaves out those that are slow or silent.
 func (o *Offloader) read(ctx context.Context, takers []string) (drawn, ofTakers []reading) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
