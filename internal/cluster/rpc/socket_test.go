@@ -57,7 +57,7 @@ func TestFramesStayWholeAndInOrderWhoeverWritesThem(t *testing.T) {
 	const senders, each = 4, 300
 	l, in := overTCP(t)
 	numbered := func(sender, n int) frame {
-		size := n * n * 7919 % (maxDirectBytes * 9 / 8) >> (n % 8)
+		size := n * n * 7919 % (maxDirectBytes * (7 + sender) / 8) >> (n % 8) // The first sender's are all short.
 		return frame{kind: framePost, id: uint64(n*senders + sender), body: bytes.Repeat([]byte{byte(n + sender)}, size)}
 	}
 	// No one reads, so the socket fills in the middle of a frame, and then the queue does. No sender may wait for either.
