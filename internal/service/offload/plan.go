@@ -41,7 +41,9 @@ type latest []time.Duration
 // add keeps at most so many, and returns their median.
 func (l *latest) add(wait time.Duration, most int) time.Duration {
 	*l = append((*l)[max(len(*l)+1-most, 0):], wait)
-	return slices.Sorted(slices.Values(*l))[len(*l)/2]
+	sorted := slices.Clone(*l)
+	slices.Sort(sorted)
+	return sorted[len(sorted)/2]
 }
 
 // plan decides which shares a node gives away, and to whom. It does no I/O, and counts time in rounds.

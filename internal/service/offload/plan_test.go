@@ -1,9 +1,9 @@
 package offload
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -33,7 +33,7 @@ func newModel(nodes int, load float64) *model {
 }
 
 func (m *model) read(i int) reading {
-	return reading{addr: fmt.Sprint(i), wait: m.waits[i], offloads: len(m.plans[i].takers) > 0}
+	return reading{addr: strconv.Itoa(i), wait: m.waits[i], offloads: len(m.plans[i].takers) > 0}
 }
 
 // run returns how many shares were given away in each round.
@@ -80,8 +80,8 @@ func (m *model) advance(i int) {
 	}
 }
 
-func index(addr string) (i int) {
-	fmt.Sscan(addr, &i)
+func index(addr string) int {
+	i, _ := strconv.Atoi(addr)
 	return i
 }
 
