@@ -179,3 +179,7 @@ That is probably the "one generator" of the earlier runs too. Later runs use twe
 for 20 s before it lost its lead. Compaction dropped 850,000 keys on each machine within 20 s, and commits hardly showed it.
 
 **Otherwise requests wait for each other's steps.** A listing takes thirteen times a commit. The ordinary day's p99 was 1.4 s for the 50 s after its branches were made, with 4,555 misses in the warm-up, and then 220 ms.
+
+### Midway
+
+**The question.** What do the number of threads, timers' slack and the time for which links gather frames cost on machines whose packets are dear? Loopback hides that. And what have the first changes gained?
