@@ -9,4 +9,6 @@
 **Fix.** A commit's note keeps the name of the change that first brought it, and it is [a part of that](../commits-keep-their-past.md#names). A version that lacks a part replaces its pusher's stacks on it,
 and a later stack on it is refused. A stack on a part that was dropped on purpose is replaced too, and the push says so.
 
-**Test.** `TestAVersionReplacesTheStacksOnWhatItLeavesOut`, `TestAPartThatHasBecomeAChangeOutlastsItsFirstOne`, and the property of random stacks.
+**What that broke,** as a model testing from outside found: commits that were split off under a new name went back to the old one when their tip was amended, whose next version then dropped them. Their notes now take the new name.
+
+**Test.** `TestCommitsThatWereSplitOffStayWithTheirNewChangeWhenItIsAmended`, `TestAVersionReplacesTheStacksOnWhatItLeavesOut`, `TestAPartThatHasBecomeAChangeOutlastsItsFirstOne`, and the property of random stacks.

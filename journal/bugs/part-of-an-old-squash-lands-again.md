@@ -10,4 +10,6 @@
 Nothing says which repositories have such squashes, so every change pays. A node reads each of those commits once, and keeps checksums by position, as it does for patches.
 A merge or squash whose fork is too far back for its allowance is refused as too costly, as a rebase already was.
 
-**Test.** `TestAChangeBeneathAnOldSquashDoesNotLandAgainThoughItsOutcomeExpiredBeforeTheUpgrade`, `TestAChangeIsKnownByItsMessageInASquashThatListsNoParts`, `TestWhatAnOldSquashUndidOrStillHasIsNoReasonToRefuse`.
+A model testing from outside then had the revert land while the change waited. So each new candidate is judged likewise.
+
+**Test.** `TestAChangeThatWaitsWhileAPartOfAnOldSquashIsRevertedDoesNotLandThatAgain`, `TestAChangeBeneathAnOldSquashDoesNotLandAgainThoughItsOutcomeExpiredBeforeTheUpgrade`, `TestAChangeIsKnownByItsMessageInASquashThatListsNoParts`, `TestWhatAnOldSquashUndidOrStillHasIsNoReasonToRefuse`.

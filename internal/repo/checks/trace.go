@@ -14,8 +14,8 @@ import (
 type Traced struct {
 	// Names has what each commit was called by -o change, when it was last pushed as a tip.
 	Names map[object.ID]string
-	// notes are those of the commits that have come for the first time.
-	notes []refstore.Step
+	// arrived has the commits that have come for the first time, or have passed to another change.
+	arrived map[object.ID]*past
 	// queuers are those that the repository has yet to be told of.
 	queuers map[object.ID][]Pusher
 }
@@ -23,7 +23,7 @@ type Traced struct {
 // arrival says how a commit first came to a queue, if that was beneath a tip.
 type arrival struct {
 	Pushers []Pusher `json:"pushers"`
-	// Name is the NameKey of that change, if it had one.
+	// Name is the NameKey of that change, if it had one, or of the one that has since been split off with it.
 	Name string `json:"name,omitempty"`
 }
 
@@ -41,33 +41,31 @@ func (q *Queue) Trace(ctx context.Context, repo *cluster.Repo, changes ...*Chang
 	if err != nil {
 		return Traced{}, err
 	}
-	traced := Traced{Names: map[object.ID]string{}, queuers: map[object.ID][]Pusher{}}
+	traced := Traced{Names: map[object.ID]string{}, arrived: map[object.ID]*past{}, queuers: map[object.ID][]Pusher{}}
 	for _, c := range changes {
 		each := map[object.ID][]Pusher{}
 		for _, id := range c.Commits {
-			each[id] = traced.follow(q, c, id, pasts[id], queuers[id])
+			each[id] = traced.follow(c, id, pasts[id], queuers[id])
 			if all := union(queuers[id], each[id]); keepsQueuers(repo) && len(all) > len(queuers[id]) {
 				traced.queuers[id] = union(traced.queuers[id], all)
 			}
 		}
 		each[c.Commit] = union(each[c.Commit], c.tipPushers())
 		c.setPushers(each)
+		traced.splitOff(c, pasts)
 		c.setParts(pasts)
 	}
 	return traced, nil
 }
 
 // follow takes in the past of one commit of a change, and returns its pushers.
-func (t *Traced) follow(q *Queue, c *Change, id object.ID, p *past, queuers []Pusher) []Pusher {
+func (t *Traced) follow(c *Change, id object.ID, p *past, queuers []Pusher) []Pusher {
 	if isNew := p.first == nil && !p.wasTipBefore(c); isNew && id != c.Commit {
-		p.first = &arrival{Pushers: queuers}
+		p.first = &arrival{Pushers: queuers, Name: c.nameKey()}
 		if len(queuers) == 0 {
 			p.first.Pushers = union(c.tipPushers())
 		}
-		if c.Name != "" {
-			p.first.Name = NameKey(c.Name)
-		}
-		t.notes = append(t.notes, put(q.key(refstore.KindOutcome, byArrival+id.String()), refstore.Absent, p.first))
+		t.arrived[id] = p
 	}
 	pushers := queuers
 	if p.first != nil {
@@ -85,9 +83,37 @@ func (t *Traced) follow(q *Queue, c *Change, id object.ID, p *past, queuers []Pu
 	return pushers
 }
 
+// splitOff gives a change whose tip is a part of another the parts beneath that, which stay its own when the tip is amended.
+func (t *Traced) splitOff(c *Change, pasts map[object.ID]*past) {
+	tip := pasts[c.Commit]
+	if tip == nil { // The branch has it already.
+		return
+	}
+	from := tip.first
+	if from == nil || from.Name == "" || from.Name == c.nameKey() {
+		return
+	}
+	for _, id := range c.Commits {
+		if p := pasts[id]; id != c.Commit && p.first != nil && p.first.Name == from.Name {
+			p.first.Name, t.arrived[id] = c.nameKey(), p
+		}
+	}
+}
+
+func (c *Change) nameKey() string {
+	if c.Name == "" {
+		return ""
+	}
+	return NameKey(c.Name)
+}
+
 // Remember stores what was new to Trace.
 func (q *Queue) Remember(ctx context.Context, traced Traced) error {
-	for steps := range slices.Chunk(traced.notes, refstore.MaxSteps) {
+	var notes []refstore.Step
+	for id, p := range traced.arrived {
+		notes = append(notes, put(q.key(refstore.KindOutcome, byArrival+id.String()), p.firstVersion, p.first))
+	}
+	for steps := range slices.Chunk(notes, refstore.MaxSteps) {
 		if _, err := q.DB.SwapNotes(ctx, q.Permit, steps...); err != nil {
 			return err
 		}
@@ -97,8 +123,9 @@ func (q *Queue) Remember(ctx context.Context, traced Traced) error {
 
 // past is what a queue remembers of a commit: how it first came beneath a tip, and its outcome and record as a tip, in that order.
 type past struct {
-	first *arrival
-	asTip []*Change
+	first        *arrival
+	firstVersion refstore.Version
+	asTip        []*Change
 }
 
 func (p *past) wasTipBefore(c *Change) bool {
@@ -122,7 +149,7 @@ func (q *Queue) readPasts(ctx context.Context, commits []object.ID) (map[object.
 		switch {
 		case r.Kind == refdb.Absent:
 		case i%keysPerCommit == 0:
-			err = decode(r, &p.first)
+			p.firstVersion, err = r.Version, decode(r, &p.first)
 		default:
 			var c *Change
 			c, err = decodeChange(r)
@@ -153,7 +180,7 @@ func (c *Change) setParts(pasts map[object.ID]*past) {
 		case p.first == nil || isTaken[p.first.Name]:
 		case id == c.Commit || len(p.asTip) > 0:
 			isTaken[p.first.Name] = true
-		case c.Name == "" || p.first.Name != NameKey(c.Name):
+		case p.first.Name != c.nameKey():
 			c.Parts[p.first.Name] = append(c.Parts[p.first.Name], id)
 		}
 	}

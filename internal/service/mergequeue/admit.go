@@ -45,6 +45,8 @@ func (l *Lander) admit(ctx context.Context, req push.Request, terms Terms, c *ch
 		case err != nil:
 		case a.hasComeAndGone(earlier):
 			result = push.Result{New: c.tip, Queued: a.sent}
+		case earlier != nil && earlier.Stage == checks.Dropped && a.wait().Spans(earlier.Ended):
+			err = &push.Refusal{Reason: push.Conflict, Message: "this change was withdrawn or dropped while this push waited; push it again if you still want it"}
 		case earlier == nil || earlier.Stage != checks.Waiting:
 			result, err = a.admitAnew(ctx, c, earlier)
 		case Style(earlier.Style) != c.style || earlier.Onto != c.onto || terms.Name != "" && terms.Name != earlier.Name:
@@ -137,9 +139,6 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 	if todo := len(b.tried.todo); todo > maxCheckedCommits {
 		return result, &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
 			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, todo)}
-	}
-	if _, err := warmUpAllowance.spend(ctx, c.caller, b.tried.refuseRelanding); err != nil {
-		return result, err
 	}
 	if noRoom != nil {
 		if err := r.insist(ctx, noRoom); err != nil {

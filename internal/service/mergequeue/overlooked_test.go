@@ -217,3 +217,18 @@ func TestAChangeIsKnownByItsMessageInASquashThatListsNoParts(t *testing.T) {
 	wantRefusal(t, s.offer(s.lander, lower, Rebase), "as a part of the squash")
 	s.enqueue(s.saying("lower\n\nIts body.", files{"a": "a", "e": "e"}, s.first), Rebase) // It only has that message.
 }
+
+func TestAChangeThatWaitsWhileAPartOfAnOldSquashIsRevertedDoesNotLandThatAgain(t *testing.T) {
+	s := newCheckedSite(t)
+	lower := s.enqueue(s.saying("lower", files{"a": "a", "b": "b"}, s.first), Rebase)
+	squash := s.squashAsRelease3(keepsB, lower)
+	s.withdraw(lower)
+	s.expireOutcomes()
+	made := s.log()[0]
+	s.git.Add(object.TypeCommit, []byte(made.headers+"\n\n"+made.message), s.git.Tree(keepsB), s.first)
+	waiting := s.enqueue(s.git.CommitTree(s.git.Tree(files{"a": "a", "b": "b", "d": "d"}), lower), Rebase)
+	s.pass(s.enqueue(s.git.CommitTree(s.git.Tree(files{"a": "a", "c": "c"}), squash), Rebase))
+	s.report(s.change(waiting).Candidate.Commit, "ci", checks.Success)
+	s.settle()
+	s.wantEnd(waiting, checks.Dropped, checks.Conflict)
+}

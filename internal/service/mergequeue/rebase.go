@@ -90,6 +90,9 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	if err == nil {
 		err = l.refuseUnshown(ctx, c)
 	}
+	if err == nil && c.checked && l.tip != b.tip {
+		err = l.refuseRelanding(ctx)
+	}
 	for i := 0; i < len(l.commits) && err == nil; i++ {
 		_, err = b.patchOf(ctx, l.commits[i]) // Later changes will need it, and the trees are at hand now.
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // A squash from before release 0.5 does not stand for the changes that landed beneath it, and their outcomes may be gone. Nothing says
-// which branches have such squashes, so each admission to a checked queue looks for one since its change forked.
+// which branches have such squashes, so each candidate of a checked queue looks for one since its change forked.
 
 // maxClues bounds those of one commit (I7). One that has more is read by every search.
 const maxClues = 64
