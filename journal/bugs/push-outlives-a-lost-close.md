@@ -14,8 +14,10 @@ A `coppice cache` hides the close of a write that it is paused in the very act o
 when that was: the kernel receives while a process is paused, an SSH session begins before its push, and a cache sends a request's head before it last looks for the close.
 A request that is 2 s old replaces no version that was queued since, creates no ref that was deleted since, and deletes none that was pushed to since. Through a proxy that hid the close, the node paused or the body held up, four cases of four showed before, and none after.
 
+A model testing from outside found two gaps in that. A push that overflowed the socket's buffer looked fresh, so its age is now taken before its body is read. And a late push undid a withdrawal, which is now refused too.
+
 **Cost.** One system call for each creation, and a read of the ref's pins for one that is late. Cluster time decides these refusals, so a skew can refuse a slow push that closely follows a deletion. It can be made again.
 
 **Still open.** A request that has not yet reached the node's kernel: a proxy keeps all of it back, or the whole machine is paused. A creation that is paused between this check and its swap. A branch that comes back to the old tip of a late update.
 
-**Tests.** `TestAWriteThatWaitedAtAPausedNodeUndoesNothingDoneMeanwhile`. `TestAChangeWhoseCloseNeverArrivesDoesNotReplaceItsFix` is marked, for what is open.
+**Tests.** `TestAWriteThatWaitedAtAPausedNodeUndoesNothingDoneMeanwhile`, `TestAPushThatOverflowedThePausedNodesSocketUndoesNoDeletion`, `TestAPushThatWaitedUndoesNoWithdrawalThatCameMeanwhile`. `TestAChangeWhoseCloseNeverArrivesDoesNotReplaceItsFix` is marked, for what is open.

@@ -31,6 +31,8 @@ type Call struct {
 	op    string
 	from  string
 	start time.Time
+	// lead is how long before start the request is known to have been sent.
+	lead time.Duration
 	// forwardedFor is whom a proxy at from says that it speaks for.
 	forwardedFor string
 	// ref is the first that it names, if any, and traceparent is the header of that name.

@@ -144,6 +144,9 @@ func (g *Gateway) exchangeHTTP(ctx context.Context, x *exchange, w http.Response
 		x.buffered = true
 		return g.advertise(ctx, x, route.service, version)
 	}
+	if route.service == servicePush && (r.ContentLength < 0 || r.ContentLength > leastSocketBuffer) {
+		x.noteLead()
+	}
 	switch err := g.readBody(ctx, x, w, r); {
 	case err != nil && route.service == servicePush:
 		return x.tellOnSideband(err)
