@@ -13,4 +13,6 @@ With room back, five pushes were acknowledged. Once the disk had been mounted af
 
 **Cost.** Each start of a member reads 16 MiB twice, most of it unwritten, and syncs twice. The database was not tried under this fault. [The packs' segments had the same hole](failed-sync-of-a-pack-loses-pushes.md).
 
-**Test.** `TestAMemberMakesDurableWhatOnlyThePageCacheHasOfItsLog`, which needs to mount a disk.
+**What that broke,** as a model testing from outside found: if the write failed with EIO, the member took its sound log for damaged, and never looked again. Such a failure now only delays its start.
+
+**Test.** `TestALogThatCannotBeSyncedIsNotTakenForDamaged`, and `TestAMemberMakesDurableWhatOnlyThePageCacheHasOfItsLog`, which needs to mount a disk.

@@ -101,11 +101,11 @@ func inspect(dir string) (p Progress, err error) {
 	return p, nil
 }
 
-// isHindrance reports whether an error says nothing of what files hold: a lock, or a lack of room, memory, descriptors or permission.
+// isHindrance reports whether an error says nothing of what files hold: a lock, a failed write, or a lack of room, memory, descriptors or permission.
 func isHindrance(err error) bool {
 	return slices.ContainsFunc([]error{
 		bolterrors.ErrTimeout, fileutil.ErrLocked, syscall.ENOLCK, syscall.EAGAIN, syscall.EINTR, syscall.ENOSPC, syscall.EDQUOT,
-		syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EROFS, os.ErrPermission,
+		syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EROFS, os.ErrPermission, durable.ErrUnwritten,
 	}, func(hindrance error) bool { return errors.Is(err, hindrance) })
 }
 

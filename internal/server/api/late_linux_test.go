@@ -10,10 +10,21 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
+
+func sentNothingFor(conn net.Conn) (quiet time.Duration) {
+	socket, _ := conn.(*net.TCPConn).SyscallConn()
+	socket.Control(func(fd uintptr) {
+		info, _ := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		quiet = time.Duration(info.Last_data_sent) * time.Millisecond
+	})
+	return quiet
+}
 
 // sendDuringAPause has a write wait in the node's socket, with no premise and no close, while something else is done.
 func (n *node) sendDuringAPause(request []byte, meanwhile func()) (status int) {
@@ -29,7 +40,9 @@ func (n *node) sendDuringAPause(request []byte, meanwhile func()) (status int) {
 	head := min(len(request), 4096)
 	conn.Write(request[:head])
 	go conn.Write(request[head:]) // It may be more than the kernels take.
-	time.Sleep(2100 * time.Millisecond) // The kernel measures this wait, so it cannot be simulated.
+	for sentNothingFor(conn) < 2100*time.Millisecond { // The kernel measures this wait, so it cannot be simulated.
+		time.Sleep(50 * time.Millisecond)
+	}
 	meanwhile()
 
 	server := gateway.NewServer(n.Handler(n.mux))

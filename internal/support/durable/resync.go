@@ -3,9 +3,14 @@ package durable
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 )
+
+// ErrUnwritten marks a failure to write, which says nothing of what a file holds.
+var ErrUnwritten = errors.New("the disk takes no writes")
 
 // Resync makes durable all that can be read of a file, which no one else may be writing. A sync is not enough: after one has failed,
 // Linux keeps the pages that it could not write, and counts them as clean. So this writes again whatever the disk lacks.
@@ -25,5 +30,8 @@ func Resync(file *os.File) (failure error) {
 		}
 		at += pieceBytes
 	}
-	return cmp.Or(failure, file.Sync())
+	if err := cmp.Or(failure, file.Sync()); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnwritten, err)
+	}
+	return nil
 }
