@@ -40,7 +40,8 @@ func (n *node) sendDuringAPause(request []byte, meanwhile func()) (status int) {
 	head := min(len(request), 4096)
 	conn.Write(request[:head])
 	go conn.Write(request[head:]) // It may be more than the kernels take.
-	for sentNothingFor(conn) < 2100*time.Millisecond { // The kernel measures this wait, so it cannot be simulated.
+	// The kernel measures this wait, so it cannot be simulated.
+	for sentNothingFor(conn) < 2100*time.Millisecond {
 		time.Sleep(50 * time.Millisecond)
 	}
 	meanwhile()
