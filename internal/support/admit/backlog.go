@@ -23,7 +23,8 @@ const (
 	// A queue of fewer than minStanding costs little, however slowly it moves.
 	minStanding = 256
 
-	standingWait, unforeseenWait, reviewInterval = 150 * time.Millisecond, time.Second, 50 * time.Millisecond
+	// A first request may cost nothing, so all that wait can be let in at once. What follows them is then the backlog of Begun work.
+	standingWait, unforeseenWait, reviewInterval = 50 * time.Millisecond, time.Second, 25 * time.Millisecond
 )
 
 // backlog is the waiters of one queue, and their trend.
