@@ -216,6 +216,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 - [where-the-time-goes](where-the-time-goes.md): The whole target on 24 machines, beside the limit: what they spend their time on, and why the slowest are slow.
 - [full-size](full-size.md): Does it hold 600 GB?
 - [cheap-requests](cheap-requests.md): What a request costs outside storage, by HTTP, HTTPS and SSH, and what idle nodes cost.
+- [what-a-request-allocates](what-a-request-allocates.md): One watcher for all requests, cheaper contexts, and what the gateway still allocates.
 - [wake-ups](wake-ups.md): Why a half-busy cluster spends more CPU on each push.
 - [writing-to-links](writing-to-links.md): Senders that write their own frames, a shared beat, and threads and timer slack set by trial.
 - [collector](collector.md): How much room the garbage collector gets.

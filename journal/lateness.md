@@ -48,6 +48,20 @@ Each node has one budget: 30 at once, one more each second, and one for ten answ
 So this run does not show the collapse in 0.5: the gate sheds all of it, since the cores fill before any shard does. The change does not help a bystander here, and the recovery is slower. We do not know why.
 Three minutes, 24 machines, and racers who own 10,000 branches (`BESIDE=owners`, whose set-up outlasted our runs) have not been measured.
 
+### A second look
+
+These ran on six nodes of one core, for 20 to 25 s, once each.
+
+- **The misses that were no 429 were very likely the generator's.** A queue stands only after three seconds, so that a burst is served whole. By then 3.3 s of the excess has piled up, which on twelve nodes is
+  19,000 to 24,000 connections, and the generator had 20,000 descriptors. That sum gives 2,800, 0 and 4,100 for the three runs above. On six nodes there was no such miss in three runs, and with 9,000 descriptors there were 4,283,
+  all "too many open files". `scripts/bench` now counts those apart. Twelve nodes were not run again.
+- **A queue that stands now sheds after 50 ms, and not 150.** Slow requests had spent most of their time in their credential's window, though begun work goes first there. We take it that first requests,
+  which cost nothing, were let in by the hundred whenever no begun work waited. The p99 of pushes at twice the peak was 1,215 ms, against 2,163 in two runs with 150. **The aim of 1 s is missed.**
+  An earlier build with 150 had 1,078, and we did not trace the rise.
+- **The recovery is not traced.** Three seconds after the load fell, the p99 was 511, 320, 1,264 and 491 ms in those four runs, against 100 to 200 before the surge. No backlog was left: it was low first, and rose again
+  for a few seconds at a time. The grace period was 30 s, so the upkeep of the surge's pushes falls due about then, but a profile of the slowest run had only 4% in scans, on cores that were 64% busy.
+- **The herd** had [a cause of its own](bugs/a-herd-passes-for-steady-load.md). Beside racers, a bystander's p99 went from 41 ms to 72, and nothing was changed for them.
+
 ## Wrong guesses
 
 - That relays and aggregators were all of it. With those mended, most calls after a pause were searches: each of 120 gateways had ten in hand. A search now costs more in a larger cluster.
