@@ -20,10 +20,13 @@ Nothing is stored or sent differently, but that a lone swap is now nested in its
 | | Syncs of the log | 7.0 | 4.9 |
 | **Zeros are written ahead of the log** | A write of 6 KB and its sync, alone, on ext4 | 185 µs of CPU, 0.51 ms | 118, 0.30 |
 | **Entries are encoded directly,** so `replica` needs no types of etcd's | Share of the profile on 6 and 12 nodes, at 1.8 and 2.2 entries a unit | 1.4% | 0.8% |
-| **Settling is paced** | Not measured under load | | |
+| **Settling is paced** | Push p99 in the 30 s after 300,000 branches, on 6 nodes. "After" has every other gain of its day too | 168 ms | 49 |
 
 The runs of clusters were single, and CPU for a unit wanders by 5%. So only the counts and the shares mean much. The runs on 12 nodes filled their cores, and showed no fall in CPU. The zeros double what the log writes, which is 5 KB a unit on each member.
 They took 0.2% of the profile of 24 machines, where the share of the log's syncs did not fall.
+
+**A mistake.** The first encoder borrowed from package `message`. A later release may add fields to all that this writes, and the build that plays one then ended over its own sealed entries.
+`TestARollingUpgradeAndItsRollbackFailNoPush` found it.
 
 ## An entry costs about a millisecond
 
