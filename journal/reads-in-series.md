@@ -25,12 +25,15 @@ The leader's own changes took a fetch to 4.4 trips, and a push to 4.3. Those bel
 | The gateway reads the tags while a leader answers from its bundle | One trip of a fetch by id, or across nodes |
 | One fetch forgets a busy user name's oldest names | All fetches on all nodes had each read 2,000 names and their refs. In the test, 12 became 1 |
 | While replies queue, merges rest for twice their call | Quicker merges had shortened their own rests, and a unit's 4.6 calls became 6.6. Not measured at full size |
-| Fewer copies of queries and answers, and no formatting for a trace | About 200 allocations of a unit's 7,700, by count from the profile |
+| Fewer copies of queries and answers, and no formatting for a trace | About 200 allocations of a unit's 7,700, by estimate from the profile |
 
 On 24 machines, with the first five and other work, the listing's mean was 97 ms, the pack's 25 and the advertisement's 67.
 
 **At first every hot read asked for its terms.** On twelve full nodes few share one, and an ordinary unit's calls for terms went from 4.6 to 7.4, in one run each of
 `scripts/bench unit`. Its reads went only from 14.5 to 14.1, and its CPU from 19.6 ms to 19.4. So these changes save waits, and hardly any work.
+
+With that limit the calls for terms were 5.3. Two later runs of `trips`, with other changes and on a busier host, gave a fetch 4.7 and 4.4, and a push 4.7.
+We did not trace that rise. A fetch across nodes went from 7.9 to 5.6.
 
 ## What stands in the way
 
