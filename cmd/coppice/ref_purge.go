@@ -46,6 +46,9 @@ func refPurgeCommand() *cobra.Command {
 		}
 		path := fmt.Sprint(refPath(args[0], "/purge", args[1]), "?former=", *former)
 		err = api.Persist(func() error { return client.Do(cmd.Context(), http.MethodPost, path, nil, &purged) }) // It reads every ref.
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			err = fmt.Errorf("%s may be purged only in part; run the same command again once every shard is up: %w", args[1], err)
+		}
 		return purged, err
 	}, showPurge)
 }

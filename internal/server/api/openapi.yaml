@@ -335,7 +335,7 @@ paths:
       summary: Delete a ref and drop its history, with no grace period (admin)
       responses:
         "200":
-          description: The refs through which some of that history can still be fetched. While a long search goes on, blanks come first.
+          description: The refs through which some of that history can still be fetched. While a long search goes on, blanks come first. If the purge then fails, the answer breaks off.
           content:
             application/json:
               schema:

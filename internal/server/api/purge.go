@@ -27,13 +27,13 @@ type Purge struct {
 // no longer tell what the history was.
 func (s *server) purge(w http.ResponseWriter, r request) error {
 	answer := &slowAnswer{ResponseWriter: w, last: time.Now()}
-	return untimed(func(ctx context.Context, r request) (Purge, error) {
-		purged, err := s.purgeRef(ctx, r, answer.keepAlive)
-		if err != nil && answer.hasBegun {
-			purged.Refs, purged.Unsure, err = append([]maintain.Holder{}, purged.Refs...), err.Error(), nil
-		}
-		return purged, err
-	})(answer, r)
+	err := untimed(func(ctx context.Context, r request) (Purge, error) { return s.purgeRef(ctx, r, answer.keepAlive) })(answer, r)
+	if err != nil && answer.hasBegun {
+		// The status has gone. An answer that breaks off is the one failure that every client still sees.
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0))
+		return nil
+	}
+	return err
 }
 
 // blankEvery is well within a client's patience.
