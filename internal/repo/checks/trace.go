@@ -3,6 +3,7 @@ package checks
 import (
 	"context"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -25,6 +26,8 @@ type arrival struct {
 	Pushers []Pusher `json:"pushers"`
 	// Name is the NameKey of that change, if it had one, or of the one that has since been split off with it.
 	Name string `json:"name,omitempty"`
+	// Queued is when that change came.
+	Queued time.Time `json:"queued,omitzero"`
 }
 
 // Trace completes the records of some changes from the pasts of their commits. The oldest change comes first. It writes nothing.
@@ -61,10 +64,13 @@ func (q *Queue) Trace(ctx context.Context, repo *cluster.Repo, changes ...*Chang
 // follow takes in the past of one commit of a change, and returns its pushers.
 func (t *Traced) follow(c *Change, id object.ID, p *past, queuers []Pusher) []Pusher {
 	if isNew := p.first == nil && !p.wasTipBefore(c); isNew && id != c.Commit {
-		p.first = &arrival{Pushers: queuers, Name: c.nameKey()}
+		p.first = &arrival{Pushers: queuers, Name: c.nameKey(), Queued: c.Queued}
 		if len(queuers) == 0 {
 			p.first.Pushers = union(c.tipPushers())
 		}
+		t.arrived[id] = p
+	} else if id != c.Commit && p.overlooked(c) {
+		p.first = &arrival{Pushers: union(c.tipPushers(), p.first.Pushers), Name: c.nameKey(), Queued: c.Queued}
 		t.arrived[id] = p
 	}
 	pushers := queuers
@@ -130,6 +136,11 @@ type past struct {
 
 func (p *past) wasTipBefore(c *Change) bool {
 	return slices.ContainsFunc(p.asTip, func(other *Change) bool { return other.version == refstore.Absent || !other.Queued.After(c.Queued) })
+}
+
+// overlooked reports whether a change was waiting with the commit when that was taken for new. Release 0.5 writes no notes.
+func (p *past) overlooked(c *Change) bool {
+	return p.first != nil && c.version != refstore.Absent && c.Queued.Before(p.first.Queued) && !p.wasTipBefore(c)
 }
 
 func (q *Queue) readPasts(ctx context.Context, commits []object.ID) (map[object.ID]*past, error) {

@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -15,7 +16,7 @@ import (
 //
 //	waiting   A─B as "one"    A─C as "two"
 //	pushed    A─B' as "one"                   replaces A─B.
-//	pushed    A'─B' as "one"                  replaces both, and A─C is refused while that waits.
+//	pushed    A'─B' as "one"                  replaces both, and A─C is refused, also once that has landed.
 
 // disputesPart reports whether one of the push and a change has a part which the other has left out.
 func (r *revision) disputesPart(c *checks.Change) bool {
@@ -52,9 +53,55 @@ func (s *versionSurvey) refuseStalePart(ctx context.Context, sharing []*checks.C
 			return err
 		}
 		if len(stale) > 0 {
-			return &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf("this change is built on %s, which %s has replaced or left "+
-				"out; rebase onto the new version, or first push the old commit by itself to keep it", stale[0], c.Commit)}
+			return stalePart(stale[0], c.Commit)
 		}
 	}
 	return nil
+}
+
+// landedWholes returns what has last landed under the names of the changes that the push has parts of.
+func (r *revision) landedWholes(ctx context.Context) (checks.Versions, error) {
+	if r.merged == nil || len(r.record.Parts) == 0 {
+		return nil, nil
+	}
+	names := checks.Versions{}
+	for name, parts := range r.record.Parts {
+		names[name] = parts[0]
+	}
+	return r.queue.LastLanded(ctx, names)
+}
+
+// refuseLatePart refuses a part whose change has landed without it, unless the push is built on that, which only had the same name.
+func (s *versionSurvey) refuseLatePart(ctx context.Context, wholes checks.Versions) error {
+	for _, name := range slices.Sorted(maps.Keys(wholes)) {
+		stale, err := s.stillToLand(ctx, s.record.Parts[name])
+		if err != nil {
+			return err
+		}
+		if len(stale) == 0 {
+			continue
+		}
+		now, err := s.branch.now(ctx)
+		if err != nil {
+			return err
+		}
+		on, err := now.find(ctx, wholes[name], nil)
+		if err != nil {
+			return err
+		}
+		if on == nil {
+			continue
+		}
+		if knewOfIt, err := s.knewOf(ctx, wholes[name], on.id); err != nil {
+			return err
+		} else if !knewOfIt {
+			return stalePart(stale[0], wholes[name])
+		}
+	}
+	return nil
+}
+
+func stalePart(part, version object.ID) error {
+	return &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf("this change is built on %s, which %s has replaced or left "+
+		"out; rebase onto the new version, or first push the old commit by itself to keep it", part, version)}
 }

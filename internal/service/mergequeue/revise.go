@@ -148,7 +148,11 @@ func (r *revision) survey(ctx context.Context) error {
 	r.overtaken = !slices.ContainsFunc(sharing, r.record.IsUnchangedIn)
 	sharing = slices.DeleteFunc(sharing, func(c *checks.Change) bool { return c.Commit == r.record.Commit })
 	lastLanded, err := r.queue.LastLanded(ctx, pushed)
-	if err != nil || len(sharing)+len(lastLanded) == 0 {
+	if err != nil {
+		return err
+	}
+	landedWholes, err := r.landedWholes(ctx)
+	if err != nil || len(sharing)+len(lastLanded)+len(landedWholes) == 0 {
 		return err
 	}
 	branch, err := r.viewBranch(ctx, r.repo, r.queue)
@@ -162,6 +166,9 @@ func (r *revision) survey(ctx context.Context) error {
 				return err
 			}
 		}
+	}
+	if err := s.refuseLatePart(ctx, landedWholes); err != nil {
+		return err
 	}
 	return s.sort(ctx, sharing)
 }
@@ -302,12 +309,18 @@ func (s *versionSurvey) hasLanded(ctx context.Context, earlier object.ID) (bool,
 	if s.landed[earlier] = on != nil; on == nil || s.merged == nil {
 		return on != nil, err
 	}
-	isBeneath := slices.ContainsFunc(s.merged.sent, func(c commit) bool { return c.id == earlier })
-	if knewOfIt, err := s.merged.builtOn(ctx, on.id); isBeneath || knewOfIt || err != nil {
+	if knewOfIt, err := s.knewOf(ctx, earlier, on.id); knewOfIt || err != nil {
 		return true, err
 	}
 	return true, &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf("it is too late to replace %s, which has landed as %s; "+
 		"fetch, rebase what is still to change onto that, and push again", earlier, on.id)}
+}
+
+// knewOf reports whether the push is built on a version, or on what that has landed as.
+func (s *versionSurvey) knewOf(ctx context.Context, version, landedAs object.ID) (bool, error) {
+	isBeneath := slices.ContainsFunc(s.merged.sent, func(c commit) bool { return c.id == version })
+	isBuiltOn, err := s.merged.builtOn(ctx, landedAs)
+	return isBeneath || isBuiltOn, err
 }
 
 // refuseStaleBase keeps a commit that was replaced from coming back unnoticed, beneath a later one, in place of its own successor.
