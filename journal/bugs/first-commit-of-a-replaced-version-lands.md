@@ -11,4 +11,6 @@ and a later stack on it is refused. A stack on a part that was dropped on purpos
 
 **What that broke,** as a model testing from outside found: commits that were split off under a new name went back to the old one when their tip was amended, whose next version then dropped them. Their notes now take the new name.
 
+**Still open,** by a second reading and not yet shown: a stack that waits already keeps the old name for its parts. A version under the new name then leaves it waiting, and one under the old name replaces it.
+
 **Test.** `TestCommitsThatWereSplitOffStayWithTheirNewChangeWhenItIsAmended`, `TestAVersionReplacesTheStacksOnWhatItLeavesOut`, `TestAPartThatHasBecomeAChangeOutlastsItsFirstOne`, and the property of random stacks.
