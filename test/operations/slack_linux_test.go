@@ -16,6 +16,7 @@ func TestEveryThreadOfANodeHasTimerSlack(t *testing.T) {
 	}
 	for threads, want := range map[string]string{"4": "1000000\n", "6": "3000000\n"} {
 		t.Run(threads, func(t *testing.T) {
+			t.Setenv("COPPICE_NO_LEASES", "1") // A lease would set the threads.
 			t.Setenv("GOMAXPROCS", threads)
 			checkSlack(t, want)
 		})
