@@ -25,7 +25,7 @@ Above twice that and 4 ms, it gives away up to a quarter of its connections in e
 If all are given away, and the wait has not fallen by a quarter in 1.6 s, it hands one shard to a member that offloads nothing. The lead comes back once it offloads nothing itself.
 
 A push's own request stays, since its work goes to a leader in any case. So do clones and long listings, SSH, and the requests of a distant cache.
-An answer that tells a caller once of forgotten names is never offloaded, since it might be lost in silence.
+An answer that tells a caller once of forgotten names is never offloaded, since it might be lost in silence. Nor is any request of a caller who [has a notice waiting](bugs/offloaded-fetch-drops-names-in-silence.md).
 
 ## What failed
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -22,6 +23,7 @@ import (
 // A gateway that is fuller than its peers passes some of Git's short reads to one of them, as a proxy would (package offload).
 // The taker treats each as any client's request: it checks the credential, admits it, and confirms the answer. It declines what it has
 // not admitted, what proves long, and what it fails at. The first gateway then serves that itself, which is safe since a read may be repeated.
+// A notice waits at the node that listed, for the fetch that follows, so a caller for whom either node has one is served by the first.
 const (
 	maxOffloadedBodyBytes = 16 << 10
 	// maxOffloaded bounds the requests that a node has handed over, with their answers (I7).
@@ -37,6 +39,12 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 	defer g.offloaded.Add(-1)
 	var call Call
 	if g.offloaded.Add(1) > maxOffloaded || g.authenticate(&call, r) != nil || !lobby.SeatOf(r.Context()).Claim(call.Who.ID) {
+		return false
+	}
+	if url, err := cluster.ParseRepoURL(route.repo); err == nil {
+		call.Repo = g.Catalog.State().RepoNamed(url.Repo)
+	}
+	if g.Lister.HasNotice(call.Caller) {
 		return false
 	}
 	asked := offloadedRequest{
@@ -92,7 +100,7 @@ func (g *Gateway) serveOffloaded(ctx context.Context, request []byte) ([]byte, e
 		r.TLS = new(tls.ConnectionState)
 	}
 	g.serveHTTP(w, r, asked.route)
-	if w.reply == nil || w.call.isDeclined.Load() || !w.call.admitted || ctx.Err() != nil {
+	if w.reply == nil || w.call.isDeclined.Load() || !w.call.admitted || ctx.Err() != nil || g.Lister.HasNotice(w.call.Caller) {
 		return nil, offload.ErrDeclined
 	}
 	return w.reply, nil

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -119,5 +120,42 @@ func TestNoClientSeesTheTroubleOfATaker(t *testing.T) {
 		f.push()
 		f.fetch(clone)
 		trouble.end()
+	}
+}
+
+func TestAFullGatewayStillTellsAFetchWhatItsListingCouldNotKeep(t *testing.T) {
+	const glob = "refs/heads/agents/a/*:refs/remotes/a/*"
+	for name, arrange := range map[string]func(*fullGateway, *gittest.Repo) (refspec string){
+		"the pack is too long for the taker": func(f *fullGateway, _ *gittest.Repo) string {
+			long := make([]byte, 1<<20)
+			rand.Read(long)
+			tip := f.Client.Commit(pushtest.Files{"long": string(long)}, f.First)
+			f.Cluster.Push("refs/heads/agents/a/long", tip, f.Client.Pack(tip, f.First))
+			return glob
+		},
+		"the taker has declined the listing": func(f *fullGateway, clone *gittest.Repo) string {
+			f.takerIsCutOff.Store(true)
+			clone.Run("fetch", "--no-tags", f.url, glob) // It needs no pack, so it cannot be told.
+			f.takerIsCutOff.Store(false)
+			f.push()
+			return "+topic:topic"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFullGateway(t)
+			clone := f.clone()
+			f.awaitOffloaded(clone)
+			f.Catalog.UpdateRepo(t.Context(), "demo", func(repo *cluster.Repo) error {
+				repo.Listing.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"})
+				return nil
+			})
+			for i := range 1001 {
+				f.Cluster.Push(fmt.Sprint("refs/heads/agents/a/", i), f.First, nil)
+			}
+			said, err := clone.Command("fetch", "--no-tags", f.url, arrange(f, clone)).CombinedOutput()
+			if err != nil || !strings.Contains(string(said), "too many unlisted refs") {
+				t.Errorf("the fetch ended in %v, and began %.300q", err, said)
+			}
+		})
 	}
 }

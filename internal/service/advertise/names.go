@@ -286,6 +286,15 @@ func (v *Lister) spareNames(ctx context.Context, c Caller) (spare []owners.Name,
 	return spare, notice, nil
 }
 
+// HasNotice reports whether this node may have something to tell a caller. No other node knows of that.
+func (v *Lister) HasNotice(c Caller) bool {
+	if c.Repo == nil {
+		return false
+	}
+	state, ok := v.callers.GetIfPresent(c.key())
+	return ok && (state.notice.Load() != nil || state.hasLostNames.Load() || state.hasManyNames.Load())
+}
+
 // Notice returns what this node has yet to tell a caller of their listings, if anything. Call done with whether the client was sent it.
 func (v *Lister) Notice(ctx context.Context, c Caller) (notice string, done func(sent bool)) {
 	state, ok := v.callers.GetIfPresent(c.key())
