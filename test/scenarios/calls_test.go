@@ -28,11 +28,11 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"cache": 2, "refs.read": 4, "refs.terms": 4, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{"refs.merge": 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. They take about 8,800, 1,300 and 4,000.
-	unitMemory = costs{allocations: 10500, allocatedKB: 1500, gatewayAllocations: 4500}
+	// unitMemory is for a push and its five fetches. They take about 7,100, 1,300 and 3,100.
+	unitMemory = costs{allocations: 8000, allocatedKB: 1500, gatewayAllocations: 3500}
 	// namingMemory is for those if each fetch is its user's first of the branch. With no other client to share them, its name takes two
-	// log entries. They take up to 12,600, 1,400 and 4,100.
-	namingMemory = costs{allocations: 14000, allocatedKB: 1750, gatewayAllocations: 4600}
+	// log entries. They take about 9,300, 1,300 and 3,100.
+	namingMemory = costs{allocations: 10500, allocatedKB: 1600, gatewayAllocations: 3500}
 )
 
 const allocations, allocatedKB = "allocations", "KB allocated"
