@@ -67,3 +67,18 @@ These ran on six nodes of one core, for 20 to 25 s, once each.
 - That relays and aggregators were all of it. With those mended, most calls after a pause were searches: each of 120 gateways had ten in hand. A search now costs more in a larger cluster.
 - That a search which finds no one shows an outage. On a full link probes time out, and followers refuse since their leader is late. Only silence, or a refusal by the leader too, now counts.
 - That pings are free. Every node pinged a slow peer again and again before any answer, and that peer replied to calls that had been cancelled.
+
+## On 24 machines
+
+`9e9538a6` had 70% of the target, then twice the target for three minutes, and then 70% for 20 s. That is one run, with 20,000 branches, and [the usual method](where-the-time-goes.md#after-the-work-on-speed). We took the target for the peak.
+
+| | Result | Aim |
+|---|---|---|
+| Served, a second | 3,390 pushes and 12,500 fetches, or 88% of the target's commands | 90% |
+| p99 of those | **7.5 and 7.9 s.** A second's rose from 4 s to 8 as the run went on | 1 s |
+| Misses: a 429; refused inside a 200; timed out | 1,007,000; **32,000; 37,000** | only 429s |
+| After the load fell | Misses ended in 18 s. **The p99 was still 5 to 8 s after 20** | normal in 3 s |
+
+No answer was wrong. **It keeps serving, but the wait is not bounded.** The median machine's commits took 149 ms, and the last one's 1.9 s, with 18 cores idle, so the queue stood at the shards and not at the gate.
+Members saw 0.7 changes of leader a second. A unit made 2.9 reads of packs, 1.7 queries of the tables of commits and 0.6 writes of packs apart from its swap, so the fallbacks that are listed above as unchanged still make work.
+Offloading went on, at 2.9 requests a unit, and we do not know whether it helps or harms there.

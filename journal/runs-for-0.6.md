@@ -39,3 +39,29 @@ Their verdicts on changed tests are in the three entries named `second-reading-o
 | One run of `fetch`, and one of `api` | The removal of a temporary folder; a message that was cut off | Git 2.56's background maintenance did the like later, and is now off in tests. That these were the same is inferred. |
 
 `make faults`, `make promises` and `make differential` were not run. The checkers of six-node clusters may take the new refusals for broken promises.
+
+## After the work on speed
+
+**CI refused d1a04064,** which had passed here: [the race detector crashed](bugs/race-detector-crashes-in-a-bubble.md). The two older scripts above that could not tell had since passed at their own limit.
+
+Three models tested from outside, and found 15 bugs: 2 losses, 3 wrong answers, 2 holes and 8 broken promises. Four were caused by these changes. Nine are fixed, and the other six are in the known issues. No one has tried to break those nine fixes.
+Three recorded runs, with 64 faults and 24,600 acknowledged updates, lost nothing. Two of them mixed in nodes of 0.5. Nor did about 90 power cuts that tore writes.
+
+These were seen, and not reproduced or traced:
+
+- In a split of three and three, two pushes' listings lacked a name that had just been fetched on the other side, through a node of 0.5.
+- With no fault, one write by the API got a 503 just after a rule had changed.
+- A stalled request at a node that offloads ends after 60 s, and not 30.
+- The log's line for a refused request held a secret that had been put in the names of a ref and a user.
+
+| Run of the suite | What failed | Cause |
+|---|---|---|
+| Without the race detector, at 82a87288 | Two tests of upgrades | Entries were encoded by a codec that the newer build extends. It is fixed. |
+| The same | Seven packages did not build | We had emptied the build cache beneath it. |
+| Every stage, at 9e9538a6 | `TestEveryThreadOfANodeHasTimerSlack/6` | The new case's threads were overridden by its lease on cores. |
+| 200 runs of one test | `TestADiskPutsOffDeletingASideloadThatIsHeld`, 33 times | An older race, now fixed. |
+
+A model that did not write them read the lines that were taken from existing tests. The purge's test of a bound went with that bound. The list of ways in gains offloading, whose taker passes the wrapper. The rest follow new signatures, or lose their marks.
+The bounds on a unit's allocations fell from 10,500 and 14,000 to 8,000 and 10,500. Those on calls and packets did not move.
+About twenty new tests, most of them of the work on speed, were never seen to fail. Nor was the second case of `TestAFullGatewayStillTellsAFetchWhatItsListingCouldNotKeep`.
+`make faults`, `make promises` and `make differential` were again not run.

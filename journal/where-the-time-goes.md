@@ -183,3 +183,68 @@ for 20 s before it lost its lead. Compaction dropped 850,000 keys on each machin
 ### Midway
 
 **The question.** What do the number of threads, timers' slack and the time for which links gather frames cost on machines whose packets are dear? Loopback hides that. And what have the first changes gained?
+
+[writing-to-links](writing-to-links.md) has the settings. `3c1b3db3` then held the target for 170 s with no miss, at a median of 118 ms and a p99 of 593. A unit took 12.5 ms, 6,400 allocations and 25.5 calls.
+
+### After the work on speed
+
+"Now" is `9e9538a6`. All ran on one set of machines, with the default grace period and twelve generators of that round's first build, in the order floor, 0.5, now. Each column is one run. The limit is about 12 ms by count.
+The floor cannot play an ordinary day, so it had the basic load at half the rate.
+
+| The whole target | The floor, 60 s | 0.5, first two minutes | Now, first two minutes | Minutes 8 and 9 | The last |
+|---|---|---|---|---|---|
+| Mean of each second's p99, ms | 106 | 760 | 440 | 650 | 4,000 |
+| Cores of 96: computing; in system calls | 11; 13 | 28; 12 | 25; 11 | 28; 10 | 36; 12 |
+| the tunnel, and the rest of the kernel | 26 | 27 | 27 | 26 | 24 |
+| taken by the hosts; waiting for a disk; idle | 7; 2; 37 | 5; 1; 23 | 5; 1; 28 | 6; 1; 25 | 7; 1; 17 |
+| Idle cores of four: the median machine; at 90%; the last | 1.6; 1.1; 1.0 | 1.0; 0.6; 0.5 | 1.2; 0.9; 0.8 | | |
+| A commit, ms, likewise | | 14; 49; 85 | 16; 26; 40 | | |
+| For a unit: CPU, ms; calls | 8.1; 24 | 13.4; 21 | 11.9; 20 | 12.7; 21 | 17.3; 25 |
+| allocations; their MB | | 8,000; 1.7 | 5,800; 1.7 | 5,500; 1.7 | 7,700; 2.6 |
+| reads of packs; of the tables of commits; offloaded requests | | 2.2; few; none | 0.4; few; 1.9 | 1.1; 0.1; 3.5 | 3.2; 1.0; 3.1 |
+| Mean at the server, ms: advertisement; the push itself | | 144; 89 | 78; 68 | | |
+| a fetch's listing; its pack | | 254; 93 | 135; 30 | | |
+
+| Minute, from the start of a warm-up of 20 s | 1 to 7 | 8 to 12 | 13 | 14 | The rest |
+|---|---|---|---|---|---|
+| Mean of each second's p99, s | 0.4 to 0.6 | 0.6 to 0.9 | 1.4 | 1.5 | 4.0 to 5.1 |
+| Commands missed | 0 | 0 | 8,671 | 5 | 53,081 |
+
+**It holds for twelve minutes, and then sheds.** 25,305 pushes of 2.7 million missed, nearly all by a 429 at their first request. No answer was wrong. Over the run a push's median was 207 ms and its p99 5.6 s, against the floor's 32 and 117.
+0.5 was not run for 15 minutes on these machines.
+
+| An ordinary day at half of the target, 70 s | The floor | 0.5 | Now |
+|---|---|---|---|
+| A typical push; the slowest 1%, ms | 21; 74 | 93; 482 | 75; 347 |
+| For a unit: CPU, ms; calls; allocations | 12.1; 27 | 25.0; 37; 14,800 | 21.1; 38; 12,700 |
+| Cores of 96: computing; system calls; tunnel; idle | 8; 10; 18; 48 | 27; 11; 24; 28 | 23; 9; 24; 36 |
+
+**One machine at half speed** raised the mean of each second's p99 from 296 ms to 390, with no miss, and a longest push of 1.6 s. It gave up its lead, and offloaded.
+That was the whole target on a fresh cluster of 20,000 branches, for 50 s before and 70 s after a real-time process began to take 2 ms of every 4 from each of its cores.
+
+**What stands in the way.**
+
+1. **A unit grows dearer with the cluster's age,** from 11.8 ms to 12.7 by the ninth minute, and 14.2 by the fourteenth. We have not traced that. Reads of packs treble, and six times as many fetches go to a leader. Blocks read from the cache double.
+   Compaction drops 30 keys for each unit once it has caught up, and was 3.4% of the profile in the seventh minute, where one machine gave 0.7. The disks were also 82% full at the end. A profile of the thirteenth minute should come first: ours missed it.
+2. **The tunnel costs as much as all our computing,** for the floor too, and it did not fall. It goes by bytes, and half of those between nodes are the packs of fetches, on their way from a leader to a gateway.
+3. **The last are no longer a few slow machines.** Idle time is level across them. But with no fault, two to four of a unit's eleven short reads are offloaded, which costs about 2% at the senders, and bytes.
+4. **A request waits for three or four steps that each rest to share a call.** To rest less makes more calls, which these machines cannot afford. So the p99 stays near four times the floor's until a unit costs much less.
+5. **The profile is still flat:** system calls 18%, allocation 9%, the scheduler 5%. Five lines of work aimed at 8% each, and together gave 11% on one load and 16% on the other.
+
+**Twice the target for three minutes** came last, on a fresh cluster of 20,000 branches. [lateness](lateness.md#on-24-machines) has it.
+
+#### Both builds on one machine
+
+0.5 and this build ran three times in turn on 32 cores, under one generator. **The host was so busy that the times show nothing:** in five runs of six its cores waited 385 to 884 s for the host's. Only our third was quiet.
+
+| `scripts/bench` | 0.5 | Now |
+|---|---|---|
+| `unit`: CPU, ms | 18.4, 26.2, 21.1 | 22.1, 21.2, 17.8 |
+| calls; packets | 32, 35, 33; 70, 69, 63 | 33, 33, 31; 67, 66, 62 |
+| The same, on an ordinary day: CPU, ms | 22.3, 34.6, 29.8 | 28.2, 25.7, 22.1 |
+| calls; packets | 36, 41, 39; 64, 77, 72 | 39, 37, 35; 73, 71, 67 |
+| `trips`: a push | 26.5, 7.3, 4.6 | 8.9, 8.0, 4.3 |
+| a fetch | 28.3, 8.3, 5.7 | 7.9, 7.3, 4.3 |
+| `leaders`: landings missed, of about 150 | not read, 6, 15 | 0, 0, 0 |
+
+So on twelve nodes of under a core each, no gain in CPU is shown. Our kill fell near or after the end of the load, since the phase before it took 23 s, and not 12: a lead seems slower to come back to a node whose disk was slow.
