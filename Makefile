@@ -40,6 +40,7 @@ test: lint programs ## Lint, then run every test with the race detector.
 test-summary:
 	echo; echo 'In short:'; grep -E '^ *--- FAIL|^FAIL.|^panic: |^fatal error: |^SIG[A-Z]+: |^ThreadSanitizer: ' bin/test.log | head -40
 	cat bin/failures/*/summary 2>/dev/null | tail -40
+	df -h "$${TMPDIR:-/tmp}"
 
 test-stages:
 	$(MAKE) -j5 test-serial-run test-serial-skip test-units test-model test-simulation
