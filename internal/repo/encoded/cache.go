@@ -100,7 +100,7 @@ func (c *Cache) Get(key Key, buffer []byte, maxBytes int64) ([]byte, bool) {
 
 // Put keeps an entry, if it can.
 func (c *Cache) Put(key Key, entry []byte) {
-	if int64(len(entry)) > min(c.bytes, MaxEntryBytes) || !c.fits(len(entry)) {
+	if int64(len(entry)) > min(c.bytes, MaxEntryBytes) || !c.makeRoom(int64(len(entry))) {
 		return
 	}
 	if start, claimed := c.claim(key, int64(len(entry)), crc32.Checksum(entry, castagnoli)); claimed {
@@ -108,11 +108,25 @@ func (c *Cache) Put(key Key, entry []byte) {
 	}
 }
 
-// fits reports whether there is a file, and its disk can spare so many bytes.
-func (c *Cache) fits(bytes int) bool {
+// makeRoom reports whether there is a file in which so many bytes may be written. On a disk that is getting full, it ends the lap early.
+func (c *Cache) makeRoom(bytes int64) bool {
 	c.makeFile()
 	file := c.file.Load()
-	return file != nil && file.Fits(bytes)
+	c.mu.Lock()
+	next := c.written
+	c.mu.Unlock()
+	switch {
+	case file == nil:
+		return false
+	case file.Fits(min(next%c.bytes+bytes, c.bytes)):
+		return true
+	case !file.Fits(bytes):
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.written = max(c.written, next-next%c.bytes+c.bytes)
+	return true
 }
 
 // makeFile tries to make the file, unless there is one or another caller is trying.
@@ -131,6 +145,7 @@ func (c *Cache) forgetAll() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.places, c.order = map[Key]place{}, nil
+	c.written += c.bytes - c.written%c.bytes // The file is empty, so it grows from its start.
 }
 
 // claim gives a new entry the place of the oldest ones.

@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/support/space"
+	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
 func numbered(n int) (Key, []byte) {
@@ -76,5 +77,20 @@ func TestNoOneElseWaitsForAFileThatIsBeingMade(t *testing.T) {
 	c.Put(key, entry)
 	if got, _ := c.Get(key, nil, MaxEntryBytes); !bytes.Equal(got, entry) {
 		t.Errorf("once there is a file, the entry comes back as %v", got)
+	}
+}
+
+func TestACacheThatMayNotGrowStillKeepsItsLatestEntries(t *testing.T) {
+	dir := spacetest.SmallDisk(t, 170)
+	c := New(dir, DefaultBytes)
+	for n := range 256 {
+		key, entry := Key{ID: object.ID{byte(n)}}, bytes.Repeat([]byte{byte(n)}, 100<<10)
+		c.Put(key, entry)
+		if got, _ := c.Get(key, nil, MaxEntryBytes); !bytes.Equal(got, entry) {
+			t.Fatalf("entry %d came back as %d bytes", n, len(got))
+		}
+	}
+	if taken := space.NamelessBytes(dir); taken > 10<<20 {
+		t.Errorf("it took %d bytes", taken)
 	}
 }

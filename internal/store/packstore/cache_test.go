@@ -16,6 +16,8 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/space"
+	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
 func newCache(t testing.TB, store packstore.Store, memory, disk int64) *packstore.Cache {
@@ -144,6 +146,27 @@ func TestTheDiskHoldsWhatMemoryCannot(t *testing.T) {
 	}
 	cache.Close()
 	storetest.Expect(t, cache, at, data)
+}
+
+func TestADiskTierThatMayNotGrowStillKeepsTheLatestBlocks(t *testing.T) {
+	store, dir := packstore.NewMemory(), spacetest.SmallDisk(t, 170)
+	cache, err := packstore.NewCache(store, packstore.CacheConfig{MemoryBytes: 1, Dir: dir, DiskBytes: 1 << 30})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cache.Close()
+	for n := range 20 {
+		data := storetest.Random(1<<20 + n)
+		at := storetest.Put(t, store, data)
+		storetest.Expect(t, cache, at, data)
+		before := store.Counts().Reads
+		if storetest.Expect(t, cache, at, data); store.Counts().Reads != before {
+			t.Fatalf("pack %d was read from the store again", n)
+		}
+	}
+	if taken := space.NamelessBytes(dir); taken > 10<<20 {
+		t.Errorf("it took %d bytes", taken)
+	}
 }
 
 func TestAHitAllocatesOnlyItsResult(t *testing.T) {

@@ -59,7 +59,7 @@ func (r *ring) get(id blockID) []byte {
 }
 
 func (r *ring) put(name Name, first int64, blocks [][]byte) {
-	if r.file == nil || !r.file.Fits(len(blocks)*ChecksummedBlockBytes) {
+	if r.file == nil || !r.makeRoom(len(blocks)) {
 		return
 	}
 	var checksummed []byte
@@ -70,6 +70,23 @@ func (r *ring) put(name Name, first int64, blocks [][]byte) {
 			return // A full or failing disk makes a poor cache, and no more than that.
 		}
 	}
+}
+
+// makeRoom reports whether so many cells may be written. On a disk that is getting full, it ends the lap early.
+func (r *ring) makeRoom(cells int) bool {
+	fitAfter := func(cell int) bool { return r.file.Fits(int64(min(cell+cells, r.cells)) * ChecksummedBlockBytes) }
+	r.mu.Lock()
+	next := r.next
+	r.mu.Unlock()
+	if fitAfter(next) {
+		return true
+	} else if !fitAfter(0) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.next = 0
+	return true
 }
 
 // claim gives the oldest cell to a block, and returns its offset.

@@ -2,7 +2,7 @@ package space
 
 import "os"
 
-// CacheFile is a nameless file that only borrows its room. It takes no writes on a disk that is getting full, and Check
+// CacheFile is a nameless file that only borrows its room. It does not grow on a disk that is getting full, and Check
 // empties it before anything else is refused.
 type CacheFile struct {
 	*os.File
@@ -21,10 +21,14 @@ func NewCacheFile(dir string, emptied func()) (*CacheFile, error) {
 	return c, nil
 }
 
-// Fits reports whether so many more bytes may be written.
-func (c *CacheFile) Fits(bytes int) bool {
+// Fits reports whether a write may end at an offset. A cache that may not grow is to write over what it has.
+func (c *CacheFile) Fits(end int64) bool {
+	info, err := c.Stat()
+	if err != nil || end <= info.Size() {
+		return err == nil
+	}
 	d, err := Measure(c.dir)
-	return err == nil && d.Room()-int64(bytes) >= d.Reserve()
+	return err == nil && d.Room()-(end-info.Size()) >= d.Reserve()
 }
 
 // crowdedBy reports whether caches must make way for a write. That is well after they have stopped growing, or they

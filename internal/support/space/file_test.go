@@ -33,7 +33,7 @@ func TestACacheMakesWayForAWrite(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cache.Close()
-	for at := int64(0); cache.Fits(1 << 20); at += 1 << 20 {
+	for at := int64(0); cache.Fits(at + 1<<20); at += 1 << 20 {
 		if _, err := cache.WriteAt(make([]byte, 1<<20), at); err != nil {
 			t.Fatal(err)
 		}
