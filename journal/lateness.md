@@ -82,3 +82,8 @@ These ran on six nodes of one core, for 20 to 25 s, once each.
 No answer was wrong. **It keeps serving, but the wait is not bounded.** The median machine's commits took 149 ms, and the last one's 1.9 s, with 18 cores idle, so the queue stood at the shards and not at the gate.
 Members saw 0.7 changes of leader a second. A unit made 2.9 reads of packs, 1.7 queries of the tables of commits and 0.6 writes of packs apart from its swap, so the fallbacks that are listed above as unchanged still make work.
 Offloading went on, at 2.9 requests a unit, and we do not know whether it helps or harms there.
+
+## Bounding the wait
+
+**The questions.** On one machine the cores fill before any shard does, so it cannot show the queues at the shards. On 24 machines, which width of a node's permits keeps the wait under a second at twice the target,
+and what does that cost in commands served? And is the thirteenth minute of the whole target the work of full disks?

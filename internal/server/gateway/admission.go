@@ -127,6 +127,8 @@ type refQueue struct {
 }
 
 type admission struct {
+	overload *admit.Overload
+
 	refs   *admit.Queues[refQueue]
 	shards *admit.Queues[cluster.ShardID]
 	aside  *admit.Queues[string]
@@ -142,8 +144,10 @@ type admission struct {
 }
 
 func newAdmission() *admission {
-	node := admit.NewWideningQueues[struct{}]("node", nodePermits, widePermits, maxWaiting)
+	overload := new(admit.Overload)
+	node := admit.NewWideningQueues[struct{}]("node", nodePermits, widePermits, maxWaiting).NarrowIn(overload)
 	return &admission{
+		overload:  overload,
 		refs:      admit.NewQueues[refQueue]("ref", refPermits, maxRefWaiting),
 		shards:    admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
 		node:      node,
@@ -182,6 +186,8 @@ type permits struct {
 	leaves []func()
 	// first is where leaves begins.
 	first [4]func()
+	// uncount is set while the request counts towards an overload. A long one does not, since those may pile up.
+	uncount func()
 }
 
 func enter[K comparable](ctx context.Context, p *permits, queues *admit.Queues[K], key K, stage admit.Stage) error {
@@ -247,6 +253,9 @@ func (p *permits) key(ref string) refstore.Key {
 
 // upload admits a push that is long, or goes at the pace of its client.
 func (p *permits) upload(ctx context.Context) error {
+	p.mu.Lock()
+	p.stopCounting()
+	p.mu.Unlock()
 	return enter(ctx, p, p.gateway.admission.uploads, struct{}{}, admit.Bulk)
 }
 
@@ -301,7 +310,15 @@ func (p *permits) end() {
 	p.leaveAll()
 }
 
+func (p *permits) stopCounting() {
+	if p.uncount != nil {
+		p.uncount()
+		p.uncount = nil
+	}
+}
+
 func (p *permits) leaveAll() {
+	p.stopCounting()
 	p.working.Store(false)
 	for _, leave := range p.leaves {
 		leave()

@@ -57,6 +57,8 @@ type Call struct {
 	heldBytes          int64
 	holdsSpare         bool
 	admitted, mustTell bool
+	// wasShed is set once it has been refused for its credential's overload.
+	wasShed bool
 	// vetted is set once some part of the answer may have left.
 	vetted atomic.Bool
 	// isDeclined is set once an offloaded call has been left to its own gateway.

@@ -27,12 +27,13 @@ import (
 // A landing is the last work to be shed, but Git does not say what it will push until it has the advertisement. So that of a
 // caller who has lately landed a change counts as begun.
 func (c *Call) stage() admit.Stage {
+	admission := c.permits.gateway.admission
 	switch c.op {
 	case opAdvertiseFetch:
-		return admit.New
+		return admission.overload.StageOf(c.Who.ID)
 	case opAdvertisePush:
-		if _, lands := c.permits.gateway.admission.landers.GetIfPresent(c.caller()); !lands {
-			return admit.New
+		if _, lands := admission.landers.GetIfPresent(c.caller()); !lands {
+			return admission.overload.StageOf(c.Who.ID)
 		}
 	}
 	return admit.Begun
@@ -56,6 +57,9 @@ func (c *Call) passGate(ctx context.Context) error {
 		return nil // They may be coming to end an overload.
 	default:
 		stage = admit.New // A call to the API is a whole command.
+	}
+	if c.isGit() {
+		c.permits.uncount = c.permits.gateway.admission.overload.Enter(c.Who.ID, stage)
 	}
 	leave, err := admit.Cores.Request(ctx, c.caller(), stage)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/offload"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/lobby"
 )
 
@@ -39,6 +40,9 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 	defer g.offloaded.Add(-1)
 	var call Call
 	if g.offloaded.Add(1) > maxOffloaded || g.authenticate(&call, r) != nil || !lobby.SeatOf(r.Context()).Claim(call.Who.ID) {
+		return false
+	}
+	if route.advertisement && !g.offloadsOpening(route.service, call.Who.ID) {
 		return false
 	}
 	if url, err := cluster.ParseRepoURL(route.repo); err == nil {
@@ -65,6 +69,9 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 		}{io.MultiReader(bytes.NewReader(asked.body[:n]), r.Body), r.Body}
 		return false
 	}
+	if answer.wasShed {
+		g.admission.overload.NoteShed(call.Who.ID)
+	}
 	unflatten(answer.header, w.Header())
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(readStallLimit)) // It fails only if the write will.
 	w.WriteHeader(answer.status)
@@ -72,16 +79,21 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 	return true
 }
 
-// isWorthOffloading leaves out a push, whose work goes to a leader in any case, and the capabilities of a fetch, which cost less
-// than a call.
+// isWorthOffloading leaves out a push, whose work goes to a leader in any case.
 func isWorthOffloading(r *http.Request, route route) bool {
-	switch {
-	case isFromCache(r) || r.ContentLength < 0 || r.ContentLength > maxOffloadedBodyBytes:
+	if isFromCache(r) || r.ContentLength < 0 || r.ContentLength > maxOffloadedBodyBytes {
 		return false
-	case route.advertisement:
-		return route.service == servicePush
 	}
-	return route.service == serviceFetch
+	return route.advertisement || route.service == serviceFetch
+}
+
+// offloadsOpening has a command begin at the node that will do its work, if that may have to shed it. Otherwise the capabilities of a
+// fetch cost less than a call, and a push's advertisement more.
+func (g *Gateway) offloadsOpening(service, credential string) bool {
+	if service == servicePush {
+		return !g.admission.node.HasBacklog(struct{}{})
+	}
+	return g.admission.overload.StageOf(credential) == admit.Surplus
 }
 
 // serveOffloaded answers a request that another gateway has handed over.
@@ -151,7 +163,7 @@ func (w *offloadedWriter) Write(p []byte) (int, error) {
 	if w.reply != nil || w.header.Get("Content-Length") != strconv.Itoa(len(p)) {
 		return 0, w.call.decline()
 	}
-	answer := offloadedAnswer{status: max(w.status, http.StatusOK), header: flatten(w.header), body: p}
+	answer := offloadedAnswer{status: max(w.status, http.StatusOK), header: flatten(w.header), body: p, wasShed: w.call.wasShed}
 	const framingBytes = 32
 	w.reply = message.Append(rpc.ReplyBuffer(len(p)+len(answer.header)+framingBytes), answer.fields)
 	return len(p), nil
@@ -176,15 +188,17 @@ func (r *offloadedRequest) fields(c *message.Codec) {
 }
 
 type offloadedAnswer struct {
-	status int
-	header string
-	body   []byte
+	status  int
+	header  string
+	body    []byte
+	wasShed bool
 }
 
 func (a *offloadedAnswer) fields(c *message.Codec) {
 	message.Int(c, 1, &a.status)
 	message.Text(c, 2, &a.header)
 	message.Bytes(c, 3, &a.body)
+	message.Bool(c, 4, &a.wasShed)
 }
 
 // flatten gives each name and each value a line. HTTP lets neither hold a line's end.

@@ -54,6 +54,9 @@ func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work
 		return nil
 	})
 	c.permits.end()
+	if c.wasShed = errors.Is(err, admit.ErrShed) && c.isGit(); c.wasShed {
+		g.admission.overload.NoteShed(c.Who.ID)
+	}
 	c.MustTell()
 	return c.finish(ctx, g.logs, err)
 }

@@ -77,8 +77,8 @@ func (t *fairQueue) has(who Caller) bool {
 func (t *fairQueue) push(who Caller, stage Stage) *waiter {
 	var byAge *list.List
 	switch stage {
-	case New:
-		byAge = &t.sheddable
+	case New, Surplus:
+		byAge, stage = &t.sheddable, New
 	case Unforeseen:
 		byAge, stage = &t.unforeseen, Begun
 	}

@@ -46,6 +46,8 @@ type Stage string
 const (
 	// New work is the first request of a command. It is what an overload sheds.
 	New Stage = "new"
+	// Surplus work is New, and its credential asks too much of the node. See Overload.
+	Surplus Stage = "surplus"
 	// Begun work follows a request that was served.
 	Begun Stage = "begun"
 	// Unforeseen work has begun, but needs something that its first request could not tell. So that could not be shed in its place.
@@ -55,6 +57,8 @@ const (
 	// Download is a long fetch, which waits for its turn however many are ahead.
 	Download Stage = "download"
 )
+
+func (s Stage) isFirst() bool { return s == New || s == Surplus }
 
 // Queues is a set of semaphores, one for each key, such as a ref or a shard. Each has a fixed number of permits and a
 // bounded queue of waiters. An idle key takes no memory.
@@ -74,6 +78,8 @@ type Queues[K comparable] struct {
 	// load is shared by a queue and its subqueues.
 	load       *load
 	isSubqueue bool
+	// sixteenths is each queue's share of the whole's permits.
+	sixteenths int
 	// window is what each queue's is at first.
 	window window
 
@@ -86,6 +92,7 @@ type Queues[K comparable] struct {
 type load struct {
 	// meanHold is the mean time for which a permit is held, and inSubqueues counts those who wait in one.
 	meanHold, inSubqueues atomic.Int64
+	narrowing             narrowing
 }
 
 // queue is the semaphore of one key.
@@ -122,7 +129,7 @@ func NewQueues[K comparable](name string, permits, maxWaiting int) *Queues[K] {
 func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting int) *Queues[K] {
 	return &Queues[K]{
 		permits: permits, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name), stage: name + "_queue",
-		load: new(load), queues: map[K]*queue{},
+		load: new(load), sixteenths: 16, queues: map[K]*queue{},
 	}
 }
 
@@ -131,8 +138,14 @@ func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting in
 // Those who wait in them are part of its backlog, so it sheds New work even if the pile is all in front of it.
 func NewSubqueues[K comparable](name string, whole *Queues[struct{}], sixteenths int) *Queues[K] {
 	sub := NewWideningQueues[K](name, whole.permits*sixteenths/16, whole.widest*sixteenths/16, whole.maxWaiting)
-	sub.load, sub.isSubqueue = whole.load, true
+	sub.load, sub.isSubqueue, sub.sixteenths = whole.load, true, sixteenths
 	return sub
+}
+
+// NarrowIn has the queues and their subqueues narrow during an overload.
+func (l *Queues[K]) NarrowIn(overload *Overload) *Queues[K] {
+	l.load.narrowing.overload = overload
+	return l
 }
 
 // Enter waits for a permit. Unless it fails, the caller must call leave, once.
@@ -158,6 +171,12 @@ func (l *Queues[K]) TryEnter(key K, who Caller, stage Stage) (leave func()) {
 	return nil
 }
 
+// HasBacklog reports whether anyone waits for a key's permits.
+func (l *Queues[K]) HasBacklog(key K) (has bool) {
+	l.with(key, func(at *queue) { has = at.waiting.len > 0 })
+	return has
+}
+
 func (l *Queues[K]) leaver(key K, who Caller, from pool, stage Stage) func() {
 	began := time.Now()
 	return func() { l.leave(key, who, from, stage, time.Since(began)) }
@@ -175,6 +194,9 @@ func (l *Queues[K]) with(key K, use func(*queue)) {
 func (l *Queues[K]) hasRoom(at *queue) bool {
 	if l.window.least > 0 {
 		return at.window.hasRoom(at.running, at.waiting.len)
+	}
+	if !l.load.narrowing.allows(at.running, l.sixteenths) {
+		return false
 	}
 	return at.running < l.permits || at.running < l.widest && l.mayWiden(at)
 }
@@ -230,13 +252,15 @@ func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter) er
 		l.load.inSubqueues.Add(1)
 		defer l.load.inSubqueues.Add(-1)
 	}
-	patience := maxWait
-	if stage == Download {
+	patience, why := maxWait, ErrOverloaded
+	switch stage {
+	case Download:
 		patience = maxDownloadWait
+	case Surplus:
+		patience, why = standingWait, ErrShed
 	}
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
-	why := ErrOverloaded
 	select {
 	case err := <-w.answer:
 		return err
@@ -286,7 +310,7 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, from pool, 
 	}
 	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
 	own, all := at.waiting.lenOf(who.Credential), at.waiting.len
-	if sheddable := at.waiting.sheddable.Len(); stage != New { // New work takes no room from work that has begun.
+	if sheddable := at.waiting.sheddable.Len(); !stage.isFirst() { // New work takes no room from work that has begun.
 		own, all = own-sheddable, all-sheddable
 	}
 	overShare := own >= l.maxWaiting || own >= l.maxWaiting/2 && at.waiting.has(who)
@@ -295,7 +319,7 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, from pool, 
 		l.metrics.refused.Inc()
 		return nil, 0, ErrOverloaded
 	}
-	if (stage == New || stage == Unforeseen) && !at.watched {
+	if (stage.isFirst() || stage == Unforeseen) && !at.watched {
 		at.watched, at.waiting.trend = true, trend{began: time.Now(), upstream: l.upstream()}
 		time.AfterFunc(reviewInterval, func() { l.watch(key, at) })
 	}
@@ -314,7 +338,7 @@ func (l *Queues[K]) upstream() int {
 func (l *Queues[K]) watch(key K, at *queue) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at.waiting.review(l.upstream(), func(w *waiter) { l.dismiss(at, w, ErrOverloaded) })
+	at.waiting.review(l.upstream(), func(w *waiter) { l.dismiss(at, w, ErrShed) })
 	at.watched = at.waiting.stands() || at.waiting.len+l.upstream() > 0
 	if at.watched {
 		time.AfterFunc(reviewInterval, func() { l.watch(key, at) })
@@ -340,13 +364,16 @@ func (l *Queues[K]) leave(key K, who Caller, from pool, stage Stage, took time.D
 	defer l.mu.Unlock()
 	at := l.queues[key]
 	l.count(at, who, from, -1)
-	isQuickStart := stage == New && took < quickHold // A flood of those must not hide that pushes are slow.
+	isQuickStart := stage.isFirst() && took < quickHold // A flood of those must not hide that pushes are slow.
 	switch {
 	case isQuickStart:
 	case l.isSubqueue:
 		at.meanHold += (min(took, longestHold) - at.meanHold) / holdSamples
 	default:
 		l.load.meanHold.Add((int64(min(took, longestHold)) - l.load.meanHold.Load()) / holdSamples)
+	}
+	if !l.isSubqueue && !stage.isFirst() {
+		l.load.narrowing.learn(took, l.permits, l.widest)
 	}
 	l.admitWaiters(at)
 	l.admitNewcomers(at)

@@ -36,7 +36,7 @@ const (
 // enterWindow waits for a place in a credential's window. Unless it fails, the caller calls leave, once or more.
 func (g *Gate) enterWindow(ctx context.Context, who Caller, stage Stage) (leave func(), _ error) {
 	commands := 0
-	if inBurst, _ := g.handshakeTrend(); stage == New && !inBurst { // What drains from a burst of handshakes only seems steady.
+	if inBurst, _ := g.handshakeTrend(); stage.isFirst() && !inBurst { // What drains from a burst of handshakes only seems steady.
 		commands = 1
 	}
 	usual := g.usual.add(who.Credential, commands)
