@@ -5,6 +5,7 @@ package faults_test
 import (
 	"cmp"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"testing"
 	"time"
@@ -40,6 +41,8 @@ func TestEveryFault(t *testing.T) {
 	if err != nil {
 		t.Skip("run `make faults`")
 	}
+	// The checker shares its cores with the nodes, and a quarter of its time went in collecting its graph of objects.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	var played bool
 	defer func() {
 		if !played {

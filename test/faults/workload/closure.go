@@ -46,9 +46,14 @@ func (g *graph) receive(d delivery, scratchDir string) (extras []object.ID, err 
 	for _, it := range fresh {
 		g.put(it)
 	}
-	tip := g.adopt(d.tip)
+	// One walk within the pack settles nearly all. To ask of each commit by itself takes quadratic time.
+	tip, reached := g.adopt(d.tip), map[*commit]bool{}
+	tip.walk(reached, func(c *commit) bool { _, sent := pack.Find(c.id); return !sent }, func(*commit) {})
 	for e := range pack.All() {
-		if e.Type == object.TypeCommit && !tip.reaches(g.adopt(e.ID)) {
+		if e.Type != object.TypeCommit {
+			continue
+		}
+		if c := g.adopt(e.ID); !reached[c] && !tip.reaches(c) {
 			extras = append(extras, e.ID)
 		}
 	}
