@@ -58,10 +58,17 @@ func (d *Disk) create(own bool) error {
 	return d.mount()
 }
 
+// mount takes a new loop device. A process that has copied the table of mounts keeps the last one in use, and to share that
+// would bring back the file system whose power was cut.
 func (d *Disk) mount() error {
-	err := run("mount", "-o", "loop,discard,noinit_itable", d.image(), d.root)
+	out, err := exec.Command("losetup", "--find", "--show", d.image()).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("losetup: %w: %s", err, out)
+	}
+	device := strings.TrimSpace(string(out))
+	err = run("mount", "-o", "discard,noinit_itable", device, d.root)
 	d.mounted = err == nil
-	return err
+	return errors.Join(err, run("losetup", "--detach", device)) // It goes once it is unmounted.
 }
 
 func (d *Disk) unmount() error {
