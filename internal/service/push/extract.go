@@ -76,7 +76,7 @@ func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, 
 	} else if pl.start, err = reader.TipRoot(ctx, u.current); err != nil {
 		return err
 	}
-	tip, err := pl.node(ctx, u.New)
+	tip, err := pl.descend(ctx, u.New, false)
 	if err != nil {
 		return err
 	}

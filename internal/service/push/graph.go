@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -76,12 +77,17 @@ func frontierBytes(root pack.Root) int {
 	return markBytes * max(0, len(root.Needs)+len(root.Covers)-usualMarks)
 }
 
-// node returns a root, having found out whether it is stored.
+// node returns a root, having found out whether it is stored. As a ref's tip, it may be a tree or a blob.
+func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
+	return g.descend(ctx, id, true)
+}
+
+// descend is node for an id that may have to be a commit or a tag, as every parent must.
 //
 // Clients resend history, so being in the pack does not make a commit new. But a stored commit has
 // stored parents, and lies beyond what they cover. So the pack's commits are taken parents first, and
 // the usual push makes one lookup that fails, in the newest packs alone.
-func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
+func (g *graph) descend(ctx context.Context, id object.ID, mayBeContent bool) (*node, error) {
 	type frame struct {
 		*node
 		next int
@@ -92,7 +98,7 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 		if g.nodes.get(id) != nil {
 			return nil
 		}
-		n, sent, err := g.load(ctx, id)
+		n, sent, err := g.load(ctx, id, mayBeContent && len(stack) == 0)
 		if n != nil {
 			g.nodes.add(n)
 		}
@@ -122,7 +128,7 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 
 // load reads a root from the pack, and reports true, or else from a line. A salvage takes one that rests on a lost pack
 // as if it had been sent.
-func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err error) {
+func (g *graph) load(ctx context.Context, id object.ID, mayBeContent bool) (n *node, sent bool, err error) {
 	if err := budget.Work(ctx, budget.StepBytes); err != nil {
 		return nil, false, err
 	}
@@ -153,15 +159,19 @@ func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err
 		}
 		return n, unsound, g.charge(ctx, bytes)
 	}
-	if err == nil || errors.Is(err, line.ErrLost) { // a ref may point straight at a tree or a blob
-		var e objectdb.Entry
-		e, found, err = g.findEntry(ctx, id)
-		isContent := e.Type == object.TypeTree || e.Type == object.TypeBlob
-		if found && isContent {
-			return &node{Root: pack.Root{ID: id, Type: e.Type}}, false, nil
-		}
+	if err != nil && !errors.Is(err, line.ErrLost) {
+		return nil, false, missing(id, err)
 	}
-	return nil, false, missing(id, err)
+	// The shards know every root. So a long search can find only a tree or a blob, and is made only if that would do.
+	find := g.entryAtHand
+	if mayBeContent {
+		find = g.findEntry
+	}
+	e, found, failure := find(ctx, id)
+	if isContent := e.Type == object.TypeTree || e.Type == object.TypeBlob; found && isContent {
+		return &node{Root: pack.Root{ID: id, Type: e.Type}}, false, nil
+	}
+	return nil, false, missing(id, cmp.Or(failure, err))
 }
 
 func (g *graph) parse(ctx context.Context, id object.ID, t object.Type) (*node, error) {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -70,6 +71,27 @@ func (s *stored) mayHaveRoot(ctx context.Context, id object.ID) bool {
 func (s *stored) isWorthSeeking(id object.ID) bool {
 	_, unheld := s.push.holders.unheld.Load(id)
 	return !unheld && !s.hopeless
+}
+
+// maxDoomedRoots bounds the walk of restsWhollyOn (I7).
+const maxDoomedRoots = 4096
+
+// restsWhollyOn reports whether every ref of a push is known to need one of some parents of its pack.
+func (p *push) restsWhollyOn(ctx context.Context, parents []object.ID) bool {
+	rests := map[object.ID]bool{}
+	for _, id := range parents {
+		rests[id] = true
+	}
+	var reaches func(object.ID) bool
+	reaches = func(id object.ID) bool {
+		_, known := rests[id]
+		if e, sent := p.incoming.find(id); sent && !known && len(rests) < maxDoomedRoots {
+			rests[id] = false
+			rests[id] = slices.ContainsFunc(p.incoming.parentsOf(ctx, e), reaches)
+		}
+		return rests[id]
+	}
+	return len(p.Commands) == 1 || !slices.ContainsFunc(p.Commands, func(u protocol.Update) bool { return !reaches(u.New) })
 }
 
 // addScopeHolder searches all the refs below the push's Scope.

@@ -112,7 +112,9 @@ func TestAPushThatAShardHasFailedSearchesNoUnlistedRefs(t *testing.T) {
 
 func TestAPushThatRestsOnWhatADisasterTookSearchesNoOtherRefs(t *testing.T) {
 	const refs = 64
-	for name, is := range map[string]struct{ lost, listed, thin, several bool }{
+	for name, is := range map[string]struct{ lost, listed, thin, several, unsent bool }{
+		"a branch at an undone commit":       {unsent: true, listed: true},
+		"a branch at a lost commit":          {unsent: true, lost: true, listed: true},
 		"on a lost pack":                     {lost: true},
 		"on a lost pack, among listed refs":  {lost: true, listed: true},
 		"thin, on a lost pack":               {lost: true, thin: true},
@@ -142,6 +144,9 @@ func TestAPushThatRestsOnWhatADisasterTookSearchesNoOtherRefs(t *testing.T) {
 			if !is.thin {
 				pack = git.PackOf(child)
 			}
+			if is.unsent {
+				child, pack = parent, git.Pack(parent, parent)
+			}
 			request := c.Request("refs/heads/one", object.ID{}, child, pack)
 			if is.several {
 				request.Commands = append(request.Commands, c.Request("refs/heads/two", object.ID{}, child, nil).Commands...)
@@ -150,7 +155,7 @@ func TestAPushThatRestsOnWhatADisasterTookSearchesNoOtherRefs(t *testing.T) {
 				request.Lister = everyRef{c.Store.RefDB}
 			}
 			request.Nearby = func(context.Context) (shown []string) {
-				for i := 0; i < refs && !is.several; i++ { // Another ref of the push may be sound, and need these.
+				for i := range refs {
 					shown = append(shown, fmt.Sprint("refs/heads/agents/", i))
 				}
 				return shown

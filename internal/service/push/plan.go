@@ -69,11 +69,12 @@ func (g *graph) plan(ctx context.Context, u *update) (*plan, error) {
 }
 
 func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, error) {
-	tip, err := g.node(ctx, u.New)
+	isBranch := strings.HasPrefix(u.Ref, headsPrefix)
+	tip, err := g.descend(ctx, u.New, !isBranch)
 	if err != nil {
 		return nil, err
 	}
-	if tip.Type != object.TypeCommit && strings.HasPrefix(u.Ref, headsPrefix) {
+	if tip.Type != object.TypeCommit && isBranch {
 		return nil, refuse(BadName, "a branch must point to a commit, and %s is a %s", tip.ID, tip.Type)
 	}
 	pl := &plan{graph: g, trunk: u.Ref == g.push.Repo.Trunk}

@@ -165,19 +165,33 @@ func (t *thinBases) discoverParents(ctx context.Context, base object.ID, r reach
 		return false
 	}
 	reading := context.WithValue(ctx, discovering{}, true)
-	parents, tips := t.push.incoming.parents(reading), t.push.unsentTips(reading)
+	missing := t.addLinesOf(ctx, base, t.push.incoming.parents(reading), t.push.unsentTips(reading))
+	if len(missing) == 0 {
+		return true
+	}
+	t.push.holders.lacksParent.Store(true)
+	isDoomed := t.push.restsWhollyOn(reading, missing)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.stored != nil && isDoomed {
+		t.stored.hopeless = true
+	}
+	return true
+}
+
+// addLinesOf takes in the lines of some parents and tips, and returns the parents that are surely missing.
+func (t *thinBases) addLinesOf(ctx context.Context, base object.ID, parents, tips []object.ID) (missing []object.ID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.discovered = true
 	if t.stored == nil {
-		return true
+		return nil
 	}
 	// Commits come first in a pack. So if its first missing base is a commit, a parent may be among the deltas that wait.
-	missing := slices.DeleteFunc(parents, func(id object.ID) bool { return t.stored.mayHaveRoot(ctx, id) })
-	if len(missing) > 0 && !t.stored.mayHaveRoot(ctx, base) {
-		t.push.holders.lacksParent.Store(true)
-		t.stored.hopeless = t.stored.hopeless || len(t.push.Commands) == 1
+	missing = slices.DeleteFunc(parents, func(id object.ID) bool { return t.stored.mayHaveRoot(ctx, id) })
+	if len(missing) > 0 && t.stored.mayHaveRoot(ctx, base) {
+		missing = nil
 	}
 	t.stored.addLinesOf(ctx, tips)
-	return true
+	return missing
 }
