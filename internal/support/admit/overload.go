@@ -13,13 +13,9 @@ import (
 // So the node remembers who asks too much of it. Until that ends, their commands are Surplus, and its permits narrow (narrowing.go).
 //
 // A credential asks too much once any queue has shed its work, or its requests pile up, wherever in the node they wait.
-// If it also begins more commands than it used to, the permits narrow at the first sign of a pile. That refuses no one, and has a
-// burst wait where it can still be shed. A pile with no more commands is the shards' doing, and fewer permits would add to it.
 const (
 	// They pile up if they have grown by over one for each pileShare of its commands, in standingSpans in a row.
 	pileShare = 4
-	// A surge has over one more for each surgeShare of them.
-	surgeShare = 3
 	// It ends with a span in which under one in shedShare of its commands is shed.
 	shedShare = 32
 )
@@ -43,9 +39,8 @@ type demand struct {
 	// These are of the span that began then.
 	began                       time.Time
 	commands, shed, wasUnderWay int64
-	// grownSpans is how many before it have added to the pile, and calmCommands is the count of the last that did not.
-	grownSpans   int
-	calmCommands int64
+	// grownSpans is how many before it have added to the pile.
+	grownSpans int
 }
 
 func (o *Overload) lasts() bool { return time.Now().UnixNano() < o.until.Load() }
@@ -68,8 +63,7 @@ func (o *Overload) NoteShed(credential string) {
 	defer o.mu.Unlock()
 	d := o.demandOf(credential)
 	d.shed++
-	d.isSurplus = true
-	o.extend(d)
+	o.set(d, true)
 }
 
 // StageOf returns that of a credential's next command: New or Surplus.
@@ -85,7 +79,11 @@ func (o *Overload) StageOf(credential string) Stage {
 	return New
 }
 
-func (o *Overload) extend(d *demand) { o.until.Store(d.began.Add(2 * trendSpan).UnixNano()) }
+func (o *Overload) set(d *demand, isSurplus bool) {
+	if d.isSurplus = isSurplus; isSurplus {
+		o.until.Store(d.began.Add(2 * trendSpan).UnixNano())
+	}
+}
 
 // demandOf begins the credential's next span, if that is due.
 func (o *Overload) demandOf(credential string) *demand {
@@ -99,14 +97,11 @@ func (o *Overload) demandOf(credential string) *demand {
 	if age := time.Since(d.began); age >= trendSpan {
 		underWay, isRecent := d.underWay.Load(), age < 2*trendSpan
 		if d.grownSpans++; !isRecent || underWay-d.wasUnderWay <= d.commands/pileShare+longQueue {
-			d.grownSpans, d.calmCommands = 0, d.commands
+			d.grownSpans = 0
 		}
-		d.isSurplus = isRecent && d.shed*shedShare > d.commands || d.grownSpans >= standingSpans && underWay >= minStanding
-		isSurge := d.grownSpans > 0 && d.commands > d.calmCommands+d.calmCommands/surgeShare
+		isShedding := isRecent && d.shed*shedShare > d.commands
 		d.began, d.commands, d.shed, d.wasUnderWay = time.Now(), 0, 0, underWay
-		if d.isSurplus || isSurge {
-			o.extend(d)
-		}
+		o.set(d, isShedding || d.grownSpans >= standingSpans && underWay >= minStanding)
 	}
 	return d
 }
