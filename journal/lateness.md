@@ -87,3 +87,52 @@ Offloading went on, at 2.9 requests a unit, and we do not know whether it helps 
 
 **The questions.** On one machine the cores fill before any shard does, so it cannot show the queues at the shards. On 24 machines, which width of a node's permits keeps the wait under a second at twice the target,
 and what does that cost in commands served? And is the thirteenth minute of the whole target the work of full disks?
+
+**What the samples of the run above showed.** Most gateways hardly waited for a core. Each had 1,024 requests at the shards, and hundreds more in whichever of its queues had not yet stood: the credential's window, a shard's, the node's.
+Each queue took the overload for a burst for three seconds, forgot that a second after it had last shed, and began again. And a node that offloaded let in every fetch, since a fetch is shed at its capabilities, which it kept.
+
+**The change.** The node remembers who asks too much (`admit/overload.go`), and meanwhile steers its permits by the time for which they are held (`admit/narrowing.go`). A node that offloads hands over the capabilities too, and
+keeps a push's advertisement while it has a backlog. None of the fallbacks that we had blamed was touched: with no queue at the shards, they did not run.
+
+One run at twice the target changed the rule every 30 s. The target is 17,800 commands a second.
+
+| The permits settle where | Permits: the median node | Commands served | Mean of each second's push p99, ms |
+|---|---|---|---|
+| 3 in 4 take under 100 ms | 106 to 124 | 15,500 | 410, after the onset |
+| **3 in 4 under 150** | 141 to 212 | 18,900 | 560 |
+| 9 in 10 under 200 | 201 to 226 | 17,500 | 630 |
+| 9 in 10 under 300 | 267 to 323 | 20,100 | 950 |
+
+| Twice the target for three minutes, one run each | Before | After | Aim |
+|---|---|---|---|
+| Served, a second: pushes; fetches | 3,390; 12,500 | 4,170; 14,100 | 90% |
+| p99 of those, s | 7.5; 7.9 | **1.6; 1.8** | 1 |
+| Mean of each second's push p99, after the first ten, s | 4 to 8 | 0.5 to 0.9 | |
+| Misses: a 429; refused inside a 200; timed out | 1,007,000; 32,000; 37,000 | 1,329,000; **28**; 0 | only 429s |
+| After the load fell to 70% | slow after 20 s | normal in 2 s | 3 s |
+
+They were different machines, whose hosts took 7 cores and about 3. Pushes are a larger share of what is served than of what is offered.
+
+**What is left is the onset.** For four seconds nothing may be refused, since it may be a burst, and what was let in takes six more to drain. That is 5% of the run, and so its p99.
+
+| Tried | Outcome |
+|---|---|
+| To learn how slow requests are by nature while there is no overload | It learnt 210 ms from the onset, which undid the narrowing. It is now timed at the narrowest. |
+| No such allowance | A machine that had lost two thirds of its cores narrowed to 32 permits, and its pushes timed out. On the simulated clock, a distant cluster never came out of an overload. |
+| To narrow at the first sign of a surge, before anything is shed | The onset lasted 16 s, and not 10. The commits are "Narrow a node's permits at the first sign of a surge" and the one after. |
+
+At 70% of the target, one machine lost two thirds of its cores for a minute. It shed 1,284 commands, and **132 fetches timed out**. The generators do not say whether those all went through it.
+
+### Fifteen minutes
+
+The whole target then ran on 3 million branches, with a trial of this change. **No push of 2.7 million missed,** and two fetches of 12.5 million timed out. A push's median was 129 ms, and its p99 624.
+
+| Minutes | 2 and 3 | 8 and 9 | 14 and 15 |
+|---|---|---|---|
+| Mean of each second's p99, ms | 320 | 490 | 470 |
+| Cores of 96: computing; system calls; tunnel; hosts; idle | 26; 10; 28; 3; 29 | 28; 10; 26; 4; 27 | 29; 10; 27; 2; 27 |
+| A commit, ms: the median machine; at 90%; the last | 12; 18; 19 | 14; 19; 26 | 17; 22; 29 |
+| For a unit: CPU, ms; reads of packs; offloaded requests | 12.0; 0.4; 0.7 | 12.5; 1.0; 1.7 | 12.9; 1.1; 2.6 |
+
+We cannot credit the change, since nothing was shed. The hosts took half as much as in the run that failed, and the disks ended with 8.6 GiB free. Just below that, [the caches took no more entries](bugs/caches-go-stale-on-a-filling-disk.md),
+which is the likeliest cause of that run's thirteenth minute. We did not show it. The profile of the fourteenth minute differs from the second's mostly by offloaded requests.

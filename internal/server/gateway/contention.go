@@ -23,7 +23,7 @@ const (
 	blindTries      = 4
 )
 
-// contention detects and paces the clients that contend for a ref.
+// contention detects and paces the clients that contend for a ref. That is for a client's own gateway, which also sees its pushes.
 type contention struct {
 	retries admit.Retries
 	pacer   *admit.Pacer
@@ -34,10 +34,18 @@ func (r *contention) pace(ctx context.Context, c *Call, ref string) {
 	r.pacer.Wait(ctx, int(refstore.Key{Repo: c.Repo.ID, Name: ref}.Slot()))
 }
 
+// fruitless is how many of a caller's last tries are known to have come to nothing.
+func (r *contention) fruitless(c *Call) int {
+	if c.Offloaded {
+		return 0
+	}
+	return r.retries.Fruitless(c.caller())
+}
+
 // beforeListing holds back a caller whose last pushes came to nothing. That is the best place for the
 // wait, as they then start from a fresh tip. If they name no ref, it is taken to be trunk.
 func (r *contention) beforeListing(ctx context.Context, c *Call, ref string) {
-	if r.retries.Fruitless(c.caller()) < contendingTries {
+	if r.fruitless(c) < contendingTries {
 		return
 	}
 	if ref == "" {
@@ -48,12 +56,16 @@ func (r *contention) beforeListing(ctx context.Context, c *Call, ref string) {
 }
 
 func (r *contention) beforeAdvertising(ctx context.Context, c *Call) {
-	if r.retries.Fruitless(c.caller()) >= blindTries {
+	if r.fruitless(c) >= blindTries {
 		r.pace(ctx, c, c.Repo.Trunk)
 	}
 }
 
-func (r *contention) afterAdvertising(c *Call) { r.retries.Begin(c.caller()) }
+func (r *contention) afterAdvertising(c *Call) {
+	if !c.Offloaded {
+		r.retries.Begin(c.caller())
+	}
+}
 
 // afterPush holds back a loser's answer. A winner on trunk still counts as contending, or it would win for ever.
 func (r *contention) afterPush(ctx context.Context, c *Call, result push.Result) {

@@ -14,6 +14,9 @@ func RequestHasHungUp(r *http.Request) bool { return HasHungUp(connOf(r.Context(
 // ShareOpenRequests sets how much memory one credential's open requests may count as.
 func (g *Gateway) ShareOpenRequests(bytes int64) { g.admission.open.Most = bytes }
 
+// Fruitless returns how many of a caller's last tries the gateway takes to have come to nothing.
+func (g *Gateway) Fruitless(who admit.Caller) int { return g.contention.retries.Fruitless(who) }
+
 // FillDownloads gives each permit for downloads to a stranger, for good. That takes the spare ones too.
 func (g *Gateway) FillDownloads(ctx context.Context) {
 	fill(ctx, g.admission.downloads, func(i int) string { return fmt.Sprint(i) })

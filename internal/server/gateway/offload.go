@@ -48,7 +48,7 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 	if url, err := cluster.ParseRepoURL(route.repo); err == nil {
 		call.Repo = g.Catalog.State().RepoNamed(url.Repo)
 	}
-	if g.Lister.HasNotice(call.Caller) {
+	if g.Lister.HasNotice(call.Caller) || g.contention.fruitless(&call) >= contendingTries {
 		return false
 	}
 	asked := offloadedRequest{
@@ -71,6 +71,8 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 	}
 	if answer.wasShed {
 		g.admission.overload.NoteShed(call.Who.ID)
+	} else if route.service == servicePush && answer.status == http.StatusOK {
+		g.contention.afterAdvertising(&call)
 	}
 	unflatten(answer.header, w.Header())
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(readStallLimit)) // It fails only if the write will.

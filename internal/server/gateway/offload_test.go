@@ -24,12 +24,15 @@ import (
 	"coppice.dev/coppice/internal/service/offload"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 // fullGateway is one that hands all that it can to a taker.
 type fullGateway struct {
 	*pair
-	port *rpctest.Port
+	port        *rpctest.Port
+	full, taker *gateway.Gateway
+	caller      admit.Caller
 	// ownReads counts its reads of records.
 	ownReads atomic.Int64
 	// takerIsCutOff keeps the taker from vouching for a credential.
@@ -57,7 +60,7 @@ func newFullGateway(t *testing.T) *fullGateway {
 		}}
 		return gateway.New(config)
 	}
-	node(c, server, func(context.Context) error {
+	f.taker = node(c, server, func(context.Context) error {
 		if f.takerIsCutOff.Load() {
 			return refstore.ErrUnavailable
 		}
@@ -68,13 +71,15 @@ func newFullGateway(t *testing.T) *fullGateway {
 	rpctest.Eventually(t, "it has given every share away", full.Offloader.ClaimRelief)
 	web := httptest.NewServer(full.Handler(http.NotFoundHandler()))
 	t.Cleanup(web.Close)
-	f.url = strings.Replace(web.URL, "//", "//ci:"+f.Token(auth.Write)+"@", 1) + "/demo.git"
+	token := f.Token(auth.Write, func(c *auth.Credential) { f.caller = admit.Caller{Credential: c.ID, User: "ci"} })
+	f.full, f.url = full, strings.Replace(web.URL, "//", "//ci:"+token+"@", 1)+"/demo.git"
 	return f
 }
 
 // awaitOffloaded pushes and fetches until the taker has done all the reading. On a busy machine it may be too slow for that.
 func (f *fullGateway) awaitOffloaded(clone *gittest.Repo) {
 	rpctest.Eventually(f.t, "the taker serves a fetch and a push's advertisement", func() bool {
+		clone.Run("push", f.url, "topic:refs/heads/"+rand.Text()) // Tries that all came to nothing would be served by its own gateway.
 		before := f.ownReads.Load()
 		f.push()
 		f.fetch(clone)
@@ -104,6 +109,21 @@ func TestAFullGatewayHasAnotherServeItsShortReadsAndServesTheRestItself(t *testi
 	if out, err := clone.Try(nil, "ls-remote", strings.Replace(f.url, "demo.git", "absent.git", 1)); err == nil {
 		t.Errorf("a repository that is absent lists %q", out)
 	}
+}
+
+func TestOnlyAClientsOwnGatewayTakesItForARacer(t *testing.T) {
+	f := newFullGateway(t)
+	clone := f.clone()
+	for i := range 6 {
+		clone.Run("push", f.url, fmt.Sprint("topic:refs/heads/pushed", i))
+	}
+	if at := f.taker.Fruitless(f.caller) + f.full.Fruitless(f.caller); at > 0 {
+		t.Errorf("%d tries count as fruitless, though each was a push that landed", at)
+	}
+	rpctest.Eventually(t, "its own gateway counts those that come to nothing", func() bool {
+		clone.Run("push", "--dry-run", f.url, "topic:refs/heads/other")
+		return f.full.Fruitless(f.caller) > 1
+	})
 }
 
 func TestNoClientSeesTheTroubleOfATaker(t *testing.T) {
