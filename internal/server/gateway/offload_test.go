@@ -79,6 +79,8 @@ func newFullGateway(t *testing.T) *fullGateway {
 // awaitOffloaded pushes and fetches until the taker has done all the reading. On a busy machine it may be too slow for that.
 func (f *fullGateway) awaitOffloaded(clone *gittest.Repo) {
 	rpctest.Eventually(f.t, "the taker serves a fetch and a push's advertisement", func() bool {
+		f.push()
+		f.fetch(clone)
 		clone.Run("push", f.url, "topic:refs/heads/"+rand.Text()) // Tries that all came to nothing would be served by its own gateway.
 		before := f.ownReads.Load()
 		f.push()
@@ -114,6 +116,8 @@ func TestAFullGatewayHasAnotherServeItsShortReadsAndServesTheRestItself(t *testi
 func TestOnlyAClientsOwnGatewayTakesItForARacer(t *testing.T) {
 	f := newFullGateway(t)
 	clone := f.clone()
+	f.push()
+	f.fetch(clone)
 	for i := range 6 {
 		clone.Run("push", f.url, fmt.Sprint("topic:refs/heads/pushed", i))
 	}
