@@ -11,6 +11,9 @@ const (
 	OldestServedFormat = 5
 )
 
+// Release is the minor number of this build's release. Nodes tell it to the controller from 0.6 on.
+const Release = 6
+
 // ReleaseOf names the release whose NewestFormat that is. Those before format 3 do not say theirs.
 func ReleaseOf(format int) string {
 	switch format {

@@ -24,6 +24,20 @@ type RowLayout struct {
 	Count   int      `json:",omitempty"`
 	// Void says that a recovery may have taken the rows or the refs back in time.
 	Void bool `json:",omitempty"`
+	// OneSpare says of a layout with two domains that no node of release 0.5 has used it.
+	OneSpare bool `json:",omitempty"`
+}
+
+// HasSpare reports whether a spare may stand in for a home. With two domains, release 0.5 has a spare in each, and so reads or
+// writes in either domain alone. Only one that uses both homes is sure to meet it.
+func (l *RowLayout) HasSpare() bool { return l.Count > 2 || l.OneSpare }
+
+// SetOldestRelease changes OldestRelease, and all that rests on it.
+func (s *State) SetOldestRelease(release int) {
+	s.OldestRelease = release
+	for i := range s.Rows.Layouts {
+		s.Rows.Layouts[i].OneSpare = s.Rows.Layouts[i].OneSpare && release > 0
+	}
 }
 
 // Layout returns the one that has an ID, or nil.
@@ -61,7 +75,7 @@ func (r *Rows) Void() {
 // DueRowLayout returns a layout without its ID, if the rows should move to that. They wait for slots that are moving, if they can.
 func (s *State) DueRowLayout() (_ RowLayout, isDue bool) {
 	wanted, newest := s.RowLayout(), s.Rows.Newest()
-	fits := slices.Equal(wanted.Domains, newest.Domains)
+	fits := slices.Equal(wanted.Domains, newest.Domains) && wanted.OneSpare == newest.OneSpare
 	return wanted, newest.Void || !fits && s.hasEvenShards()
 }
 
@@ -92,6 +106,7 @@ func (s *State) RowLayout() RowLayout {
 	if layout.Count < 2 {
 		return RowLayout{}
 	}
+	layout.OneSpare = layout.Count == 2 && s.OldestRelease > 0
 	return layout
 }
 

@@ -89,6 +89,8 @@ type State struct {
 	// Revision rises with every change.
 	Revision int64
 	Version  Version `json:",omitzero"`
+	// OldestRelease is the least Release that any node runs, as the controller last heard. It is zero while one may run 0.5.
+	OldestRelease int `json:",omitempty"`
 	// Replicas is the size of every replica group: 3 or 5, or 1 for a lone node.
 	Replicas int
 	// AllowOneReplica is the operator's word that several nodes may store data, though Replicas is 1.

@@ -146,7 +146,7 @@ func (c *controller) announceLeader(ctx context.Context) {
 func (c *controller) steer(ctx context.Context) {
 	ctx = background.Duty(ctx)
 	steps := []func(context.Context) error{
-		c.markDead, c.dropUnfoundable, c.addShards, c.markFounded, c.moveMembers, c.release,
+		c.markDead, c.noteReleases, c.dropUnfoundable, c.addShards, c.markFounded, c.moveMembers, c.release,
 	}
 	for ctx.Err() == nil {
 		changed, pause := c.Changed(), controlEvery
@@ -167,6 +167,16 @@ func (c *controller) steer(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (c *controller) noteReleases(ctx context.Context) error {
+	if state := c.State(); c.leader.followers.oldestRelease(state) == state.OldestRelease {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		s.SetOldestRelease(c.leader.followers.oldestRelease(s))
+		return nil
+	})
 }
 
 func (c *controller) addShards(ctx context.Context) error {

@@ -203,3 +203,21 @@ func TestARemovalDoesNotWaitForADeadZone(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOldestReleaseRisesOnlyOnceEveryNodeHasSaidSo(t *testing.T) {
+	s, polls := zoned(3, "abc"), newFollowers()
+	hear := func(node string, release, want int) {
+		t.Helper()
+		polls.hear(question{Addr: node, Release: release})
+		if s.SetOldestRelease(polls.oldestRelease(s)); s.OldestRelease != want {
+			t.Errorf("once %s runs release %d, the oldest is %d", node, release, s.OldestRelease)
+		}
+	}
+	hear("n1", cluster.Release, 0)
+	hear("n2", cluster.Release, 0)
+	hear("n3", 0, 0)
+	hear("n3", cluster.Release, cluster.Release)
+	polls.reset()
+	hear("n1", cluster.Release, cluster.Release)
+	hear("n2", 0, 0)
+}

@@ -234,7 +234,7 @@ func (f *follower) searchThrough(ctx context.Context, informers []string) string
 func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 	for {
 		from := f.replica.position()
-		got, err := f.ask(ctx, leader, question{Addr: f.addr, From: from, Wait: wait, Uncalled: f.uncalled()})
+		got, err := f.ask(ctx, leader, question{Addr: f.addr, From: from, Wait: wait, Uncalled: f.uncalled(), Release: cluster.Release})
 		for err == nil && got.Rest != nil {
 			var more answer
 			more, err = f.ask(ctx, leader, question{Rest: got.Rest})

@@ -13,8 +13,10 @@ import (
 type followers struct {
 	mu    sync.Mutex
 	known map[string]followerState
-	news  chan struct{} // closed at the next commit
-	waits map[*delivery]struct{}
+	// releases has that of each node that has polled.
+	releases map[string]int
+	news     chan struct{} // closed at the next commit
+	waits    map[*delivery]struct{}
 }
 
 type followerState struct {
@@ -32,7 +34,7 @@ type delivery struct {
 }
 
 func newFollowers() followers {
-	return followers{known: map[string]followerState{}, news: make(chan struct{}), waits: map[*delivery]struct{}{}}
+	return followers{known: map[string]followerState{}, releases: map[string]int{}, news: make(chan struct{}), waits: map[*delivery]struct{}{}}
 }
 
 // reset forgets what was heard under an earlier leadership.
@@ -40,15 +42,17 @@ func (f *followers) reset() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	clear(f.known)
+	clear(f.releases)
 }
 
 // hear notes that a node has a revision, and returns what is closed at the next commit.
 // One that cannot be called is as good as silent.
-func (f *followers) hear(addr string, revision int64, uncalled bool) <-chan struct{} {
+func (f *followers) hear(q question) <-chan struct{} {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	heard := time.Now()
-	if uncalled {
+	addr, revision, heard := q.Addr, q.From.Revision, time.Now()
+	f.releases[addr] = q.Release
+	if q.Uncalled {
 		heard = f.known[addr].heard
 	}
 	f.known[addr] = followerState{heard: heard, revision: revision}
@@ -86,6 +90,21 @@ func (f *followers) lastHeard(addr string) time.Time {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.known[addr].heard
+}
+
+// oldestRelease returns what a State's OldestRelease should be. A node that has not polled is taken to be no newer than before.
+func (f *followers) oldestRelease(state *cluster.State) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	oldest := cluster.Release
+	for _, node := range state.Nodes {
+		if release, hasPolled := f.releases[node.Addr]; hasPolled {
+			oldest = min(oldest, release)
+		} else if hasServed := len(state.Shards) > 0; hasServed {
+			oldest = min(oldest, state.OldestRelease)
+		}
+	}
+	return oldest
 }
 
 // inTouch reports whether a node has a poll open, or is about to open the next.

@@ -32,6 +32,8 @@ type question struct {
 	Wait bool `json:",omitempty"`
 	// Uncalled means that the node knows that its peers cannot call it, or that its disk has failed.
 	Uncalled bool `json:",omitempty"`
+	// Release is the node's cluster.Release.
+	Release int `json:",omitempty"`
 	// Rest asks for more of a whole copy.
 	Rest *cursor `json:",omitempty"`
 }
@@ -161,7 +163,7 @@ func (l *leader) answer(ctx context.Context, q question) (answer, error) {
 		return answer{Change: change{Rows: rows}, Rest: rest}, err
 	}
 	if q.Wait {
-		deposed, news := member.Changed(), l.followers.hear(q.Addr, q.From.Revision, q.Uncalled)
+		deposed, news := member.Changed(), l.followers.hear(q)
 		if at, _, err := s.head(ctx, false); err == nil && at == q.From {
 			select {
 			case <-news:

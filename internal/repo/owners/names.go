@@ -188,7 +188,7 @@ func (n Names) writeUnder(ctx context.Context, state *cluster.State, who Namer, 
 		at := who.placesIn(&rows.Layouts[i])
 		failed := []error{failures[homes[0]], failures[who.setAt(refstore.KindNames, at.homes[1])]}
 		err := cmp.Or(failed...)
-		if needsSpare(failed) {
+		if rows.Layouts[i].HasSpare() && needsSpare(failed) {
 			spare := who.setAt(refstore.KindSpareNames, at.spare)
 			_ = give(spare) // It is among the failures.
 			err = failures[spare]

@@ -161,7 +161,7 @@ func (n *Notifier) notify(ctx context.Context, layout *cluster.RowLayout, s subj
 	failures[0] = give(at.homes[0])
 	failures[1] = second.Wait()
 	err := cmp.Or(failures[:]...)
-	if needsSpare(failures[:]) {
+	if layout.HasSpare() && needsSpare(failures[:]) {
 		err = give(at.spare)
 	}
 	if err == nil {

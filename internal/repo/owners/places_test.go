@@ -68,6 +68,38 @@ func TestAListingThatSucceedsHasEveryAcknowledgedRefAndName(t *testing.T) {
 	}
 }
 
+// While the first home is out of its reach, a node of release 0.5 writes and reads only in the second home's domain.
+func TestWithTwoDomainsNoSpareStandsInBesideANodeOfTheLastRelease(t *testing.T) {
+	w := newWorld(t, 2)
+	farSide := 3 - w.firstHomeOf("ann")
+	served := func() (count int) {
+		w.down.Store(farSide, true)
+		defer w.down.Clear()
+		_, unlisted := Shown(t.Context(), w.db, request(ann))
+		_, unmoved := w.update(w.db, NewNotifier(w.db), ann, w.up(numbered("b", 9))[0], false)
+		_, unnamed := Names{w.db}.Remember(t.Context(), annsLaptop, []string{"x"}, 9)
+		_, unrecalled := Names{w.db}.Recall(t.Context(), NameQuery{Namer: annsLaptop, Own: 9})
+		return len(slices.DeleteFunc([]error{unlisted, unmoved, unnamed, unrecalled}, func(err error) bool { return err != nil }))
+	}
+	w.change(func(s *cluster.State) { s.SetOldestRelease(0) })
+	if count := served(); count > 0 {
+		t.Errorf("%d calls did without the second home", count)
+	}
+	layout := w.State().Rows.Newest()
+	second := annsLaptop.setAt(refstore.KindNames, annsLaptop.placesIn(&layout).homes[1])
+	w.must(w.Merge(t.Context(), refstore.Merge{Set: second, How: refstore.Load, Members: []refstore.Member{{Text: "far", Stamp: 1}}})[0].Err)
+
+	w.change(func(s *cluster.State) { s.SetOldestRelease(cluster.Release) })
+	if count := served(); count > 0 {
+		t.Errorf("%d calls did without the second home, before the first had what only that has", count)
+	}
+	if w.build(); served() != 4 {
+		t.Error("the spare is not used once the last such node has gone")
+	}
+	w.down.Store(farSide, true)
+	w.wantNamed("x", "far")
+}
+
 func TestANameThatIsGivenWhileTheFirstRowsAreBuiltReachesTwoPlaces(t *testing.T) {
 	w := newWorld(t, 1)
 	w.push(bob, "x")

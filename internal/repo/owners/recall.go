@@ -104,7 +104,8 @@ func (r *recall) finish(ctx context.Context, results []refstore.Result) (Recalle
 		failed[i] = r.take(ctx, r.homes[i], some)
 	}
 	err := cmp.Or(failed...)
-	if up := slices.Index(failed, nil); r.layout != nil && up >= 0 && isDown(ctx, err) {
+	hasSpare := r.layout != nil && r.layout.HasSpare()
+	if up := slices.Index(failed, nil); hasSpare && up >= 0 && isDown(ctx, err) {
 		spare := r.setAt(refstore.KindSpareNames, r.placesIn(r.layout).spare)
 		for _, set := range []refstore.Set{spare, r.homes[up]} { // in the order in which names move
 			if err = r.take(ctx, set, r.DB.Store().Read(ctx, r.queriesFor(set, nil)...)); err != nil {

@@ -112,7 +112,7 @@ func readTwo(ctx context.Context, db *refdb.DB, repo cluster.RepoID, name uint64
 	at := placesOf(layout, repo, name)
 	views, errs := viewsOf(db, state, at.homes[:], first(ctx, queriesFor(nil, notices, at.homes[:])...))
 	up := slices.Index(errs, nil)
-	if up < 0 || !isDown(ctx, errs[1-up]) {
+	if up < 0 || !isDown(ctx, errs[1-up]) || !layout.HasSpare() {
 		return views, errors.Join(errs...)
 	}
 	for i, p := range []place{at.spare, at.homes[up]} { // in the order in which notices move

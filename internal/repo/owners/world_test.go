@@ -56,7 +56,7 @@ type world struct {
 func newWorld(t *testing.T, shards int) *world {
 	w := &world{Memory: refstore.NewMemory(), t: t}
 	w.Labeler = Labels
-	w.state.Store(&cluster.State{Revision: 1, Repos: cluster.ReposOf(&cluster.Repo{ID: testRepo, Name: "demo"})})
+	w.state.Store(&cluster.State{Revision: 1, OldestRelease: cluster.Release, Repos: cluster.ReposOf(&cluster.Repo{ID: testRepo, Name: "demo"})})
 	w.db = refdb.New(w, cache.NewMemory(), w)
 	w.notifier = NewNotifier(w.db)
 	w.reshard(shards)
