@@ -1,9 +1,9 @@
 package cluster
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
+
+// placesPerName is two homes and a spare. With so many domains, no outage of one stops any user name.
+const placesPerName = 3
 
 // Rows says where package owners keeps each owner's rows. Writers keep every layout, and readers believe one.
 type Rows struct {
@@ -75,8 +75,33 @@ func (r *Rows) Void() {
 // DueRowLayout returns a layout without its ID, if the rows should move to that. They wait for slots that are moving, if they can.
 func (s *State) DueRowLayout() (_ RowLayout, isDue bool) {
 	wanted, newest := s.RowLayout(), s.Rows.Newest()
-	fits := slices.Equal(wanted.Domains, newest.Domains) && wanted.OneSpare == newest.OneSpare
-	return wanted, newest.Void || !fits && s.hasEvenShards()
+	if s.hasEvenShards() {
+		return wanted, newest.Void || !wanted.isLike(newest)
+	}
+	if planned, isAhead := s.layoutAhead(wanted); isAhead {
+		return planned, newest.Void || !planned.isLike(newest)
+	}
+	return wanted, newest.Void
+}
+
+func (l *RowLayout) isLike(other RowLayout) bool {
+	return slices.Equal(l.Domains, other.Domains) && l.OneSpare == other.OneSpare
+}
+
+// layoutAhead returns the layout that the slots are moving to, if they are in too few domains and will be in more. With that, each
+// place is either where it was or where it will stay, so a new set of nodes that goes down takes one of a user name's at most.
+func (s *State) layoutAhead(now RowLayout) (_ RowLayout, isAhead bool) {
+	if now.Count >= placesPerName {
+		return RowLayout{}, false
+	}
+	planned := s.layoutOf(s.plannedOwners())
+	return planned, planned.Count > now.Count
+}
+
+// SlotsAwaitRows reports whether the rows have yet to go where the slots are about to.
+func (s *State) SlotsAwaitRows() bool {
+	_, isAhead := s.layoutAhead(s.RowLayout())
+	return isAhead && !s.RowsAreBuilt()
 }
 
 // RowsAreBuilt reports whether the rows are where they should be.
@@ -86,51 +111,75 @@ func (s *State) RowsAreBuilt() bool {
 	return !isDue && (isRead || s.Rows.Newest().Count == 0)
 }
 
-// RowLayout returns the failure domains as they are now. A shard is in the domain of the first with which it shares a majority, since
-// the two can go down together.
-func (s *State) RowLayout() RowLayout {
-	layout, domainOf, founders := RowLayout{Domains: make([]uint16, Slots)}, map[ShardID]int{}, map[NodeID][]int{}
-	for slot, shard := range s.Owners {
-		if _, known := domainOf[shard]; !known {
-			members := s.Shards[shard].Members
-			domainOf[shard] = sharedDomain(members, founders, layout.Count)
-			if domainOf[shard] == layout.Count {
-				for _, member := range members {
-					founders[member] = append(founders[member], layout.Count)
-				}
-				layout.Count++
-			}
+// RowLayout returns the failure domains as they are now.
+func (s *State) RowLayout() RowLayout { return s.layoutOf(&s.Owners) }
+
+func (s *State) layoutOf(owners *[Slots]ShardID) RowLayout {
+	var shards [][]NodeID
+	position := map[ShardID]int{}
+	for _, id := range owners {
+		if _, known := position[id]; !known {
+			position[id], shards = len(shards), append(shards, s.Shards[id].Members)
 		}
-		layout.Domains[slot] = uint16(domainOf[shard])
 	}
-	if layout.Count < 2 {
+	domains, count := domainsOf(shards)
+	if count < 2 {
 		return RowLayout{}
 	}
-	layout.OneSpare = layout.Count == 2 && s.OldestRelease > 0
+	layout := RowLayout{Domains: make([]uint16, Slots), Count: count, OneSpare: count == 2 && s.OldestRelease > 0}
+	for slot, id := range owners {
+		layout.Domains[slot] = uint16(domains[position[id]])
+	}
 	return layout
 }
 
-// sharedDomain returns the first domain whose first shard has most of some members, or else next.
-func sharedDomain(members []NodeID, founders map[NodeID][]int, next int) int {
-	shared := map[int]int{}
-	for _, member := range members {
-		for _, domain := range founders[member] {
-			if shared[domain]++; shared[domain] > len(members)/2 {
-				next = min(next, domain)
+// domainsOf numbers the domain of each of some shards, in order of first appearance. Two shards that share a majority can go down
+// together, so they are in one. But a chain of such pairs joins domains only while enough are left: with fewer, one dead shard
+// stops more user names than the chain does.
+func domainsOf(shards [][]NodeID) (domains []int, count int) {
+	var founders []int
+	earlier := earlierTwins(shards)
+	for i, twins := range earlier {
+		if at := slices.IndexFunc(twins, func(twin int) bool { return slices.Contains(founders, twin) }); at >= 0 {
+			domains = append(domains, domains[twins[at]])
+		} else {
+			domains, founders = append(domains, len(founders)), append(founders, i)
+		}
+	}
+	count = len(founders)
+	for i, twins := range earlier {
+		for _, twin := range twins {
+			kept, joined := min(domains[i], domains[twin]), max(domains[i], domains[twin])
+			if kept == joined || count <= placesPerName {
+				continue
+			}
+			count--
+			for j, domain := range domains {
+				if domain == joined {
+					domains[j] = kept
+				} else if domain > joined {
+					domains[j]--
+				}
 			}
 		}
 	}
-	return next
+	return domains, count
 }
 
-func (s *State) hasEvenShards() bool {
-	slots := map[ShardID]int{}
-	for id := range s.Shards {
-		slots[id] = 0
+// earlierTwins returns, for each of some shards, those before it that have most of its members, in order.
+func earlierTwins(shards [][]NodeID) [][]int {
+	twins, held := make([][]int, len(shards)), map[NodeID][]int{}
+	for i, members := range shards {
+		shared := map[int]int{}
+		for _, member := range members {
+			for _, other := range held[member] {
+				if shared[other]++; shared[other] == len(members)/2+1 {
+					twins[i] = append(twins[i], other)
+				}
+			}
+			held[member] = append(held[member], i)
+		}
+		slices.Sort(twins[i])
 	}
-	for _, id := range s.Owners {
-		slots[id]++
-	}
-	counts := slices.Collect(maps.Values(slots))
-	return slices.Max(counts)-slices.Min(counts) <= 2
+	return twins
 }

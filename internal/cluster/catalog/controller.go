@@ -26,6 +26,8 @@ const (
 	foundingEvery = 100 * time.Millisecond
 	// balanceEvery is how often the slots are checked when nothing suggests that they should move.
 	balanceEvery = time.Minute
+	// rowsWait bounds how long slots wait for the rows to go ahead of them. A shard that is full can build none until slots leave it.
+	rowsWait     = time.Minute
 	compactEvery = 5 * time.Minute
 	// maxFanOut bounds the calls in flight when every node or group is asked something (I7).
 	maxFanOut = 64
@@ -155,7 +157,7 @@ func (c *controller) steer(ctx context.Context) {
 			err = errors.Join(err, step(ctx))
 		}
 		background.Note(ctx, "controller", err)
-		if len(foundedShards(c.State())) < len(c.State().Shards) {
+		if len(c.State().FoundedShards()) < len(c.State().Shards) {
 			pause = foundingEvery
 		}
 		if len(c.State().Shards) > 0 {
@@ -328,23 +330,24 @@ func unfitMembers(state *cluster.State, g etcdgroup.Group) (addrs []string) {
 	return addrs
 }
 
-func foundedShards(s *cluster.State) []cluster.ShardID {
-	return slices.DeleteFunc(shardIDs(s), func(id cluster.ShardID) bool { return !s.Shards[id].Founded })
-}
-
 // balance gives new shards their slots, and keeps the State's account of the owners true.
 func (c *controller) balance(ctx context.Context) {
 	var balanced []cluster.ShardID
-	var checked time.Time
+	var checked, grown time.Time
 	for wait.For(ctx, controlEvery) {
-		active := foundedShards(c.State())
+		active := c.State().FoundedShards()
 		founding := len(active) < len(c.State().Shards) && len(balanced) == 0
 		if founding || len(active) == 0 {
 			continue // The first shards are still being founded.
 		}
+		if !slices.Equal(active, balanced) {
+			grown = time.Now()
+		}
 		for again := !slices.Equal(active, balanced) || time.Since(checked) > balanceEvery; again; {
-			takers := active
-			if len(active) > 1 && c.AnyMayHaveForked(ctx) {
+			takers, state := active, c.State()
+			hasGrownAgain := !slices.Equal(active, state.FoundedShards())
+			awaitsRows := time.Since(grown) < rowsWait && state.SlotsAwaitRows()
+			if hasGrownAgain || awaitsRows || len(active) > 1 && c.AnyMayHaveForked(ctx) {
 				takers = nil
 			}
 			owners, moved, err := c.storage.Balance(ctx, takers)

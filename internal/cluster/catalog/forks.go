@@ -85,7 +85,7 @@ func (a *Agent) AnyMayHaveForked(ctx context.Context) bool {
 		return true
 	}
 	var found atomic.Bool
-	forEach(foundedShards(a.State()), func(_ int, shard cluster.ShardID) {
+	forEach(a.State().FoundedShards(), func(_ int, shard cluster.ShardID) {
 		if !found.Load() && a.MayHaveForked(ctx, shard, nil) {
 			found.Store(true)
 		}

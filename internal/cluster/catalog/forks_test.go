@@ -79,7 +79,7 @@ func TestNoShardIsAddedAndNoSlotMovesUntilTheMissingNodeIsHeard(t *testing.T) {
 	for _, n := range nodes[3:6] {
 		running.Go(func() { n.HostShards(ctx, nil) })
 	}
-	grouptest.Await(t, "the shards to be founded", func() bool { return c.markFounded(ctx) == nil && len(foundedShards(c.State())) == 2 })
+	grouptest.Await(t, "the shards to be founded", func() bool { return c.markFounded(ctx) == nil && len(c.State().FoundedShards()) == 2 })
 	var steps, moves atomic.Int64
 	c.storage.Balance = func(_ context.Context, takers []cluster.ShardID) ([cluster.Slots]cluster.ShardID, bool, error) {
 		moves.Add(int64(len(takers)))

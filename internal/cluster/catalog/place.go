@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net"
 	"slices"
 
@@ -29,6 +30,9 @@ type layout struct {
 	spread int
 	// room, for the nodes that it has, is how many more members of new shards each can take.
 	room map[cluster.NodeID]int
+	// oneSet says that every shard is to have the members of the first. Any two would share a majority, so there are no rows, and a
+	// shard that went down alone would stop the plain pushes of all.
+	oneSet bool
 }
 
 func weight(g etcdgroup.Group) int {
@@ -50,7 +54,20 @@ func newLayout(s *cluster.State) *layout {
 			l.load[node.ID] += weight(g)
 		}
 	}
+	isOneDomain := len(s.Staying(cluster.RoleRefs)) <= s.Replicas+s.Replicas/2
+	l.oneSet = isOneDomain && s.OldestRelease > 0 // A controller of release 0.5 would spread them again.
 	return l
+}
+
+// burden ranks the nodes that are as good for a group's zones. The least is best.
+func (l *layout) burden(node cluster.Node) int {
+	if !l.oneSet || len(l.state.Shards) == 0 {
+		return l.load[node.ID]
+	}
+	if slices.Contains(l.state.Shards[shardIDs(l.state)[0]].Members, node.ID) {
+		return 0
+	}
+	return math.MaxInt32
 }
 
 // only narrows the nodes that may take a member.
@@ -116,7 +133,7 @@ func sharesZone(node cluster.Node, others []cluster.Node) (count int) {
 	return count
 }
 
-// best returns the node that should join these members: zones count first, and then load.
+// best returns the node that should join these members: zones count first, and then its burden.
 func (l *layout) best(members []cluster.Node) (best cluster.Node, ok bool) {
 	for _, node := range l.fit {
 		if slices.Contains(members, node) || l.lacksRoom(node) {
@@ -124,7 +141,7 @@ func (l *layout) best(members []cluster.Node) (best cluster.Node, ok bool) {
 		}
 		if !ok || cmp.Or(
 			cmp.Compare(sharesZone(node, members), sharesZone(best, members)),
-			cmp.Compare(l.load[node.ID], l.load[best.ID]),
+			cmp.Compare(l.burden(node), l.burden(best)),
 		) < 0 {
 			best, ok = node, true
 		}
@@ -308,7 +325,7 @@ func (l *layout) urgency(m move, rest []cluster.Node) int {
 		return 2
 	case m.group == etcdgroup.Catalog:
 		return 0 // It does too little work to be worth a move, during which the cluster is not healthy.
-	case crowding == 0 && l.load[m.from.ID]-l.load[m.to.ID] > weight(m.group)+1:
+	case crowding == 0 && l.burden(m.from)-l.burden(m.to) > weight(m.group)+1:
 		return 1
 	}
 	return 0

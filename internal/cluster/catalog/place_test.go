@@ -266,3 +266,30 @@ func TestNoShardIsPlacedOnANodeThatLacksRoomForIt(t *testing.T) {
 		t.Errorf("the shards are %v", s.Shards)
 	}
 }
+
+// Such a cluster keeps no rows, so every plain push needs every shard.
+func TestNoShardGoesDownAloneInAClusterTooSmallForTwoDomains(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := emptyState()
+		s.Replicas, s.Expect = 5, rapid.IntRange(5, 7).Draw(t, "expected")
+		zones := rapid.IntRange(1, 7).Draw(t, "zones")
+		s.OldestRelease = rapid.SampledFrom([]int{0, cluster.Release}).Draw(t, "release")
+		for i := range rapid.IntRange(7, 12).Draw(t, "nodes") {
+			addNode(s, i%zones)
+			editNode(s, s.LastNode, func(n *cluster.Node) { n.Addr += ":1" }) // Each is a machine.
+			converge(t, s)
+		}
+		s.OldestRelease = cluster.Release
+		for left := rapid.IntRange(5, 7).Draw(t, "left"); len(s.Staying(cluster.RoleRefs)) > left; {
+			editNode(s, rapid.SampledFrom(s.Staying(cluster.RoleRefs)).Draw(t, "leaver").ID, func(n *cluster.Node) { n.Leaving = true })
+			converge(t, s)
+		}
+		converge(t, s)
+		first := slices.Sorted(slices.Values(s.Shards[1].Members))
+		for _, shard := range s.Shards {
+			if !slices.Equal(slices.Sorted(slices.Values(shard.Members)), first) || len(s.Shards) < 6 {
+				t.Fatalf("the shards are %v", s.Shards)
+			}
+		}
+	})
+}

@@ -165,7 +165,7 @@ func (r *reach) reachesShard(ctx context.Context, state *cluster.State) bool {
 	if r.shard != 0 && led(r.shard) {
 		return true
 	}
-	ids := sample(foundedShards(state), othersAskedAtOnce)
+	ids := sample(state.FoundedShards(), othersAskedAtOnce)
 	forEach(ids, func(i int, id cluster.ShardID) {
 		if !led(id) {
 			ids[i] = 0

@@ -1,10 +1,8 @@
 package balance
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,14 +15,8 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-const (
-	// migrationSlots bounds one migration. Each migration scans its source, and pauses all its slots at once.
-	migrationSlots = 128
-	// maxMigrations bounds those of one step. A listing of all shards begins again if any slot changes hands meanwhile.
-	maxMigrations = 32
-	// balanceInterval is how often Step asks whether a migration has ended.
-	balanceInterval = 25 * time.Millisecond
-)
+// balanceInterval is how often Step asks whether a migration has ended.
+const balanceInterval = 25 * time.Millisecond
 
 // Step takes one step toward spreading the slots evenly over the active shards, and emptying the
 // others. It reports whether slots were migrating, and returns their true owners once they rest.
@@ -51,14 +43,7 @@ func Step(
 		}
 		waited = true
 	}
-	for id, t := range all {
-		for slot, s := range t.Slots {
-			if s.State == proto.Owned {
-				owners[slot] = id
-			}
-		}
-	}
-	return owners, waited, nil
+	return ownersIn(all), waited, nil
 }
 
 // awaitStable returns every shard's table, once no migration is under way and each slot has one owner.
@@ -97,35 +82,26 @@ func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]
 	}
 }
 
-// nextTransfers pairs the shards that have most slots to spare with those most in want, each at most once. Larger
-// shards get the odd slots, so that no slot migrates needlessly.
-func nextTransfers(all map[cluster.ShardID]*proto.Table, active []cluster.ShardID) (transfers []proto.Transfer) {
-	ids := slices.SortedFunc(maps.Keys(all), func(a, b cluster.ShardID) int {
-		return cmp.Or(all[b].Owned.Len()-all[a].Owned.Len(), cmp.Compare(a, b))
-	})
-	takers := slices.DeleteFunc(slices.Clone(ids), func(id cluster.ShardID) bool { return !slices.Contains(active, id) })
-	if len(takers) == 0 {
-		return nil
-	}
-	surplus := func(id cluster.ShardID) int {
-		rank, fair := slices.Index(takers, id), 0
-		if rank >= 0 {
-			fair = (cluster.Slots + len(takers) - 1 - rank) / len(takers)
-		}
-		return all[id].Owned.Len() - fair
-	}
-	slices.SortStableFunc(ids, func(a, b cluster.ShardID) int { return surplus(b) - surplus(a) })
-	for i := range min(len(ids)/2, maxMigrations) {
-		t := proto.Transfer{From: ids[i], To: ids[len(ids)-1-i], Slots: map[cluster.Slot]uint32{}}
-		count := min(surplus(t.From), -surplus(t.To), migrationSlots)
-		for slot, s := range all[t.From].Slots {
-			if s.State == proto.Owned && len(t.Slots) < count {
-				t.Slots[cluster.Slot(slot)] = s.Generation
+func ownersIn(all map[cluster.ShardID]*proto.Table) (owners [cluster.Slots]cluster.ShardID) {
+	for id, t := range all {
+		for slot, s := range t.Slots {
+			if s.State == proto.Owned {
+				owners[slot] = id
 			}
 		}
-		if count > 0 {
-			transfers = append(transfers, t)
+	}
+	return owners
+}
+
+// nextTransfers is cluster.NextTransfers for those of the active shards that have reported.
+func nextTransfers(all map[cluster.ShardID]*proto.Table, active []cluster.ShardID) (transfers []proto.Transfer) {
+	takers := slices.DeleteFunc(slices.Clone(active), func(id cluster.ShardID) bool { return all[id] == nil })
+	for _, next := range cluster.NextTransfers(new(ownersIn(all)), takers) {
+		t := proto.Transfer{From: next.From, To: next.To, Slots: map[cluster.Slot]uint32{}}
+		for _, slot := range next.Slots {
+			t.Slots[slot] = all[t.From].Slots[slot].Generation
 		}
+		transfers = append(transfers, t)
 	}
 	return transfers
 }
