@@ -49,7 +49,7 @@ Three recorded runs, with 64 faults and 24,600 acknowledged updates, lost nothin
 
 These were seen, and not reproduced or traced:
 
-- In a split of three and three, two pushes' listings lacked a name that had just been fetched on the other side, through a node of 0.5.
+- In a split of three and three, two pushes' listings lacked a name that had just been fetched on the other side, through a node of 0.5. It has [since been traced](bugs/name-from-an-old-node-is-missed-across-a-cut.md).
 - With no fault, one write by the API got a 503 just after a rule had changed.
 - A stalled request at a node that offloads ends after 60 s, and not 30.
 - The log's line for a refused request held a secret that had been put in the names of a ref and a user.

@@ -1,21 +1,20 @@
-# Open: one outage can take two of a caller's places
+# One outage took two of a caller's places
 
-**Found by** a model testing from outside. Each case is a clear refusal, and nothing is lost or shown wrongly.
+**Found by** a model testing from outside. Each case was a clear refusal, and nothing was lost or shown wrongly.
 
-| When | What fails | Cause |
-|---|---|---|
-| Two nodes die, after others were removed | all pushes of some user names, on every shard | A shard is compared only with each domain's first, so `{5,6,7}` joins `{3,5,7}`, and `{2,6,7}` begins another domain. |
-| A new shard dies while three nodes grow to nine | every plain push | The rows are built only once the slots have moved. |
-| Three nodes of six or seven die, with five replicas | every plain push | Any two shards share a majority, so there is one domain, and no rows. |
+| When | What failed | Cause | Fix |
+|---|---|---|---|
+| Two nodes died, after others were removed | all pushes of some user names, on every shard | A shard was compared only with each domain's first, so `{5,6,7}` joined `{3,5,7}`, and `{2,6,7}` began another domain. | Domains that a chain of shared majorities links are joined, while three are left. |
+| A new shard died while three nodes grew to nine | every plain push | The rows were built only once the slots had moved. | Balancing is a pure function, so the layout is built from its outcome, and the slots wait for that. |
+| Three nodes of six or seven died, with five replicas | every plain push | Any two shards share a majority, so there are no rows, and yet some went down alone. | Such a cluster gives all its shards the same members. |
 
-**What has ended.** The error and the guide advised the URL for one branch even with two places down, where no swap can give its notices. It is now advised just where it works: with no rows, or a large owner.
-That covers the last two cases.
+**Wrong guesses.** That the balancer would have to follow a stored plan: it already makes the same moves from the same state. That nodes of 0.5 would undo a joined layout for ever: one
+worker builds at a time, so they do so once for each change of that worker. That rows could serve the third case: in a split of three and three, each side has half of the shards, and both cannot go on.
 
-**What is left,** and why.
+**Cost.** A cluster of under three domains that grows writes its rows, and a second copy of its names, before any slot leaves it. The slots wait a minute at most, since a full shard can build nothing.
+With five replicas, a sixth and a seventh node hold no shard, and an outage of three members stops all shards. An upgraded cluster moves members for that once no node runs 0.5.
 
-- To join domains by any chain of shared majorities ends the first. Nodes of 0.5 would then call the rows unbuilt, and move them back. And a chain can leave a cluster of ten with two domains or one, which stops more users than the bug does.
-  Better, and not tried, is for the placement to end such chains.
-- The second needs a layout that is built from a plan before any slot moves, and a balancer that follows the plan.
-- The third needs one set of members for all shards, which idles a machine or two.
+**What is left.** A chain stays if to join it would leave under three domains. While a cluster that has three grows, two places may move to the same new nodes until the rows follow.
 
-**Test.** `TestTheURLForOneBranchIsAdvisedOnlyWhereItWorks`. `TestNoTwoNodesTakeTwoDomains`, `TestAClusterThatIsGrowingFromOneSetOfNodesKeepsRows` and `TestFiveReplicasOnSixNodesKeepRows` are expected to fail.
+**Test.** `TestNoTwoNodesTakeTwoDomains`, `TestAChainOfShardsLeavesThreeDomains`, `TestAClusterThatIsGrowingFromOneSetOfNodesKeepsRows`, `TestSlotsWaitForTheRowsToGoAheadOfThem`
+and `TestNoShardGoesDownAloneInAClusterTooSmallForTwoDomains`.

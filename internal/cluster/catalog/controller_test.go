@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -220,4 +221,44 @@ func TestTheOldestReleaseRisesOnlyOnceEveryNodeHasSaidSo(t *testing.T) {
 	polls.reset()
 	hear("n1", cluster.Release, cluster.Release)
 	hear("n2", 0, 0)
+}
+
+func TestSlotsWaitForTheRowsToGoAheadOfThem(t *testing.T) {
+	nodes := startCluster(t, 6)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	c := &controller{Agent: nodes[0].Agent}
+	must(0, c.Update(ctx, func(s *cluster.State) error {
+		for i, node := range sortedNodes(s) {
+			id := cluster.ShardID(1 + i/3)
+			s.Shards[id] = cluster.Shard{ID: id, Members: append(s.Shards[id].Members, node.ID)}
+		}
+		for slot := range s.Owners {
+			s.Owners[slot] = 1
+		}
+		return nil
+	}))
+	for _, n := range nodes {
+		running.Go(func() { n.HostShards(ctx, nil) })
+	}
+	grouptest.Await(t, "the shards to be founded", func() bool { return c.markFounded(ctx) == nil && len(c.State().FoundedShards()) == 2 })
+	var steps, offers atomic.Int64
+	c.storage.Balance = func(_ context.Context, takers []cluster.ShardID) ([cluster.Slots]cluster.ShardID, bool, error) {
+		offers.Add(int64(len(takers)))
+		steps.Add(1)
+		return c.State().Owners, false, nil
+	}
+	running.Go(func() { c.balance(ctx) })
+	if grouptest.Await(t, "the slots to be looked at", func() bool { return steps.Load() > 0 }); offers.Load() > 0 {
+		t.Fatal("slots were offered before the rows were built")
+	}
+	must(0, c.Update(ctx, func(s *cluster.State) error {
+		due, _ := s.DueRowLayout()
+		due.ID = 1
+		s.Rows = cluster.Rows{Layouts: []cluster.RowLayout{due}, Read: due.ID}
+		return nil
+	}))
+	grouptest.Await(t, "slots to move", func() bool { return offers.Load() > 0 })
 }
