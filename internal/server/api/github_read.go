@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/browse"
@@ -22,6 +23,7 @@ type reading struct {
 	request
 	gateway *gateway.Gateway
 	objects *objectdb.Reader
+	catalog cluster.Source
 	// listed is the page that the answer has, if it has one.
 	listed *page
 }
@@ -41,7 +43,7 @@ func (download) Error() string { return "the answer is a download" }
 // reads makes a handler of a function that reads content.
 func (s *server) reads(read func(*reading, context.Context) (any, error)) handler {
 	return func(w http.ResponseWriter, r request) error {
-		asked := &reading{request: r, gateway: s.Gateway, objects: s.ObjectDB.NewReader(r.Repo)}
+		asked := &reading{request: r, gateway: s.Gateway, objects: s.ObjectDB.NewReader(r.Repo), catalog: s.Catalog}
 		w.Header().Set("X-Content-Type-Options", "nosniff") // Anyone who may push chooses what is in the answer.
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
 		answer := buffered(func(ctx context.Context, w http.ResponseWriter, _ request) error {

@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/browse"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 const (
@@ -101,24 +100,6 @@ func (r *reading) refOrRefs(ctx context.Context) (any, error) {
 		err = browse.ErrNotFound
 	}
 	return all, err
-}
-
-// listTips returns a page of the refs with a prefix, as present shows them. That also says which of them count.
-func listTips[T any](ctx context.Context, r *reading, p *page, prefix string, present func(refdb.Tip) (T, bool)) ([]T, error) {
-	skip := p.start()
-	if p.after != "" {
-		skip = 0
-	}
-	return takePage(p, skip, func(yield func(T, error) bool) {
-		for tip, err := range r.objects.RefDB.List(ctx, refstore.Range{Repo: r.Repo.ID, Prefix: prefix, After: p.after}) {
-			shown, counts := present(tip)
-			isReported := counts || err != nil
-			if isReported && !yield(shown, err) {
-				return
-			}
-			p.end = tip.Ref
-		}
-	})
 }
 
 type branch struct {
