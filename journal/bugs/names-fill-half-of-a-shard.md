@@ -1,14 +1,15 @@
-# A read token's names fill half of a shard
-
-**Open.**
+# A read token's names filled half of a shard
 
 **Found by** a model testing from outside.
 
-**How it shows.** A token with no quota fetches by name under user names that it invents. Its names [are rationed only past half of the shard's quota](../names-in-the-log.md#what-is-left). Pushes go on.
+**How it showed.** A token with no quota fetched by name under user names that it invented. Its names [were rationed only past half of the shard's quota](../names-in-the-log.md#what-is-left). Pushes went on.
 
-**Cause.** Nothing stores how much a credential has. The leader counts only growth, in memory.
+**Cause.** Nothing knew how much a credential had. The leader counted only growth, and each new one from zero.
 
-**A way to fix it.** None was built. To ration from the start would not last, since each new leader counts from zero. And a fleet's credential needs about a gigabyte,
-so one bound for all would still give a few tokens half. It takes a stored total for each credential, a small bound, and a way for an administrator to raise that.
+**Fix.** Once a shard has 1.5 GiB in use, its leader weighs each credential's names by a scan. Names have 3 GiB together, and a credential may add to its own only while it has less than is free of that.
+So one takes under a fifth of the quota, a second half as much, and all together three eighths. Nothing new is stored. We had thought that it needed a stored total, and a way to raise a small bound.
 
-**Test.** `TestOneCredentialsNamesCannotTakeHalfOfAShard`.
+**Cost.** An honest credential that reaches its share has its fetches by name refused, with the remedy, at 1.5 GiB a shard and not 4. A fleet of 45,000 users needs about 1. A large shard reads its names hourly, and at each election.
+A leader of 0.5 does not weigh them, and a gateway of 0.5 goes on to the spare.
+
+**Test.** `TestOneCredentialsNamesCannotTakeHalfOfAShard`, `TestGreedyCredentialsLeaveRoomForAnothersNames` and `TestTheSpareTakesNoNameForAHomeThatHasNoRoomForIt`.

@@ -168,7 +168,9 @@ func (n Names) writeUnder(ctx context.Context, state *cluster.State, who Namer, 
 				continue
 			}
 			failures[sets[i]] = result.Err
-			if isOvertaken(result.Err) || errors.Is(result.Err, refstore.ErrSetFull) {
+			// What a spare takes is loaded at the home in the end, so it cannot stand in for one that has no room.
+			lacksRoom := errors.Is(result.Err, refstore.ErrSetFull) || errors.Is(result.Err, refstore.ErrPastShare)
+			if isOvertaken(result.Err) || lacksRoom {
 				refusal = result.Err
 			}
 		}

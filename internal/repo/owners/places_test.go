@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -139,5 +140,13 @@ func TestTheSpareIsNotAskedForAHomeThatIsOnlyLate(t *testing.T) {
 	}
 	if asked := w.Counts().Labelled; asked > 0 {
 		t.Errorf("the tables were asked %d times", asked)
+	}
+}
+
+func TestTheSpareTakesNoNameForAHomeThatHasNoRoomForIt(t *testing.T) {
+	w := newWorld(t, 3)
+	w.pastShare.Store(new(annsLaptop.setAt(refstore.KindNames, annsLaptop.firstHome()).Family))
+	if _, err := (Names{w.db}).Remember(t.Context(), annsLaptop, []string{"x"}, 9); !errors.Is(err, refstore.ErrPastShare) {
+		t.Errorf("it ends in %v", err)
 	}
 }

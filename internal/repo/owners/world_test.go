@@ -46,6 +46,8 @@ type world struct {
 	// areOnlyLate says how the shards that are down fail, and refusesMerges is a family that takes none.
 	areOnlyLate   atomic.Bool
 	refusesMerges atomic.Pointer[refstore.Key]
+	// pastShare is a family whose holders may add no more.
+	pastShare atomic.Pointer[refstore.Key]
 	// countsGroups has the tables answer as a member of release 0.5 does.
 	countsGroups bool
 	// beforeSwap, if set, may hold a transaction up.
@@ -158,6 +160,10 @@ func (w *world) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, e
 func (w *world) Merge(ctx context.Context, merges ...refstore.Merge) []refstore.Merged {
 	results := make([]refstore.Merged, len(merges))
 	for i, m := range merges {
+		if full := w.pastShare.Load(); full != nil && *full == m.Family {
+			results[i].Err = refstore.ErrPastShare
+			continue
+		}
 		refused := w.refusesMerges.Load()
 		if results[i].Err = w.outage(); !w.isDown(m.Family) && (refused == nil || *refused != m.Family) {
 			results[i] = w.Memory.Merge(ctx, m)[0]

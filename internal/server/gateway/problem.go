@@ -128,6 +128,9 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, owners.ErrTooManyNamers):
 		return Problemf(http.StatusConflict, "%v; use another, or add /~ to the URL, or ask an administrator to run "+
 			"`coppice names forget` for the revoked ones", owners.ErrTooManyNamers)
+	case errors.Is(err, refstore.ErrPastShare):
+		return Problemf(http.StatusConflict, "%v; add /~/PREFIX to the URL, or ask an administrator to replace the token and run "+
+			"`coppice names forget`, or to add nodes", refstore.ErrPastShare)
 	case errors.Is(err, owners.ErrUnknown):
 		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so your refs cannot all be listed, "+
 			"and nothing was changed; try again shortly, or push to the URL for one branch, /branch/NAME/~/REPO.git")

@@ -47,6 +47,9 @@ var spills = [Tiers - 1]struct{ most, keep int }{{16, 1}, {3 * RecentMembers, Re
 // ErrSetFull means that a merge would have passed a bound, and has changed nothing.
 var ErrSetFull = errors.New("the set is full")
 
+// ErrPastShare means that an Add has changed nothing, since its holder's sets take as much of the shard as they may.
+var ErrPastShare = errors.New("the names that your token has fetched, under all user names, take as much room as they may")
+
 // Tier returns one of the set's keys.
 func (s Set) Tier(tier int) Key {
 	s.Family.Name += string(rune('0'+tier)) + s.Name
@@ -85,7 +88,7 @@ type Merge struct {
 	Partial bool
 }
 
-// Merged is the outcome of a Merge. One that has failed may yet be applied, unless the error is ErrSetFull or a *FencedError.
+// Merged is the outcome of a Merge. One that has failed may yet be applied, unless the error is ErrSetFull, ErrPastShare or a *FencedError.
 type Merged struct {
 	// Held is the size of the set. It may count a few members twice, but not if that would pass Most.
 	Held int
@@ -303,11 +306,22 @@ func (o *OpenSet) spill(first []Member) {
 func (o *OpenSet) Growth(writes []Step) (grown int) {
 	for _, step := range writes {
 		before := o.stored[step.Key.Name[len(o.Family.Name)]-'0']
-		if grown += len(step.Put) - len(before); len(before) == 0 && step.Put != nil {
-			grown += len(step.Key.Name) + keyOverheadBytes
-		}
+		grown += weightOf(step.Key, step.Put) - weightOf(step.Key, before)
 	}
 	return grown
+}
+
+// Weigh returns who answers for one tier of a set, and about how many bytes it takes. The set's family must end with a NUL.
+func Weigh(key Key, value []byte) (holder string, bytes int) {
+	tierAndName := key.Name[strings.LastIndexByte(key.Name, 0)+1:]
+	return HolderOf(tierAndName[min(1, len(tierAndName)):]), weightOf(key, value)
+}
+
+func weightOf(key Key, value []byte) int {
+	if len(value) == 0 {
+		return 0
+	}
+	return len(key.Name) + len(value) + keyOverheadBytes
 }
 
 // Writes returns the steps that store the merges, without their versions. If there are any, one is for the first tier, so the

@@ -95,6 +95,8 @@ func (s *shard) outcomeOf(p *mergePart) (_ refstore.Merged, again bool) {
 		return refstore.Merged{Err: errBetweenOwners}, true
 	case p.answer.Verdict == proto.Busy:
 		return refstore.Merged{Err: errTooManyReaders}, true
+	case p.answer.PastShare:
+		return refstore.Merged{Err: refstore.ErrPastShare}, false
 	case p.answer.Verdict == proto.Conflict:
 		return refstore.Merged{Held: p.answer.Held, Err: refstore.ErrSetFull}, false
 	}

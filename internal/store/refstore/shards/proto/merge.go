@@ -40,6 +40,8 @@ type MergeReply []MergeAnswer
 type MergeAnswer struct {
 	SwapReply
 	Held int
+	// PastShare goes with the verdict Full, if that is only for the holder of the set.
+	PastShare bool
 }
 
 // Fields is the message's schema.
@@ -47,5 +49,6 @@ func (r *MergeReply) Fields(c *message.Codec) {
 	message.List(c, 1, (*[]MergeAnswer)(r), func(a *MergeAnswer, c *message.Codec) {
 		a.Fields(c)
 		message.Int(c, 6, &a.Held)
+		message.Bool(c, 7, &a.PastShare)
 	})
 }

@@ -129,6 +129,8 @@ func (v snapshot) planMerges(calls []*mergeCall, room ration) (_ *proposal, err 
 				a.Verdict, a.Peer = proto.Moved, slot.Peer
 			case !slot.Watermark.Admits(refstore.Fence{Policy: m.Policy}):
 				a.Verdict, a.Watermark = proto.Fenced, slot.Watermark
+			case room.isPastShare(m):
+				a.Verdict, a.PastShare = proto.Full, true
 			case !room.allows(m):
 				a.Verdict = proto.Full
 			case room.mustWait(m), p.bytes >= commitBytes || len(sets) == setsPerProposal:

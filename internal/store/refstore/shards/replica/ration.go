@@ -19,6 +19,9 @@ type ration struct {
 	// paidAt is when each holder's writes so far will be paid for.
 	paidAt map[string]time.Time
 	now    time.Time
+	// weights outlast a leader, since each weighs the sets anew.
+	weights *weights
+	room    int64
 }
 
 const (
@@ -37,17 +40,22 @@ func (r *replica) currentRation() ration {
 	maps.DeleteFunc(r.paidAt, func(_ string, at time.Time) bool { return at.Before(now) })
 	switch {
 	case r.atLimit.Load():
-		return ration{grown: map[string]int64{}, paidAt: r.paidAt, now: now}
+		return ration{grown: map[string]int64{}, paidAt: r.paidAt, now: now, weights: r.weights}
 	case !r.rationed.Load():
 		r.grown = nil
 	case r.grown == nil:
 		r.grown = map[string]int64{}
 	}
-	return ration{max(r.fullBytes.Load()/rationsPerShard, 1), r.grown, r.paidAt, now}
+	return ration{max(r.fullBytes.Load()/rationsPerShard, 1), r.grown, r.paidAt, now, r.weights, r.roomForSets()}
 }
 
 func (r ration) allows(m refstore.Merge) bool {
 	return r.grown == nil || m.How == refstore.Remove || r.grown[refstore.HolderOf(m.Name)] < r.most
+}
+
+// isPastShare is false of what workers and restores load, which clients were told is stored.
+func (r ration) isPastShare(m refstore.Merge) bool {
+	return m.How == refstore.Add && !r.weights.allows(refstore.HolderOf(m.Name), r.room)
 }
 
 // mustWait is false of what workers and restores load, since they write each set once.
@@ -57,6 +65,7 @@ func (r ration) mustWait(m refstore.Merge) bool {
 
 func (r ration) charge(name string, grown, written int) {
 	holder := refstore.HolderOf(name)
+	r.weights.add(holder, grown)
 	if r.grown != nil {
 		r.grown[holder] += int64(grown)
 	}

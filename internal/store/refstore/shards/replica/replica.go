@@ -64,6 +64,7 @@ type replica struct {
 	rationing sync.Mutex
 	paidAt    map[string]time.Time
 	grown     map[string]int64
+	weights   *weights
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
 	signature atomic.Pointer[etcdgroup.Op]
 
@@ -111,6 +112,7 @@ func (r *replica) run(ctx context.Context) {
 	defer r.setOpen(false)
 	background.Go(func() { r.trackLeader(ctx) })
 	background.Go(func() { r.keepUp(ctx) })
+	background.Go(func() { r.keepWeights(ctx) })
 	background.Go(func() { r.keepTables(ctx) })
 	r.awaitEnd(ctx)
 	cancel()
