@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"coppice.dev/coppice/internal/service/recipe"
+	"coppice.dev/coppice/internal/support/lobby"
 )
 
 // What a proxy says of a request, a client can say too. So it decides nothing but hints, and the addresses in that
@@ -89,6 +90,7 @@ func isProxied(r *http.Request, publicHost string) bool {
 // since an SSH client may wait for the server to speak.
 type proxied struct {
 	net.Conn
+	seat   *lobby.Seat
 	in     *bufio.Reader
 	client string
 }
@@ -103,6 +105,7 @@ func (p *proxied) Read(into []byte) (int, error) {
 		}
 		if header != nil && header.SourceAddr != nil {
 			p.client = header.SourceAddr.String()
+			p.seat.IsFor(header.SourceAddr)
 		}
 	}
 	return p.in.Read(into)

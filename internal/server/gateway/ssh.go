@@ -133,7 +133,7 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 		_, _ = io.WriteString(raw, errOverloaded.Message+"\r\n") // A client skips any line before the version, and ssh -v shows it.
 		return
 	}
-	proxy := &proxied{Conn: seat.Metered()}
+	proxy := &proxied{Conn: seat.Metered(), seat: seat}
 	backlog := &backlog{proxied: proxy, shares: &s.unread}
 	conn, channels, requests, err := ssh.NewServerConn(backlog, s.configure(ctx))
 	if err != nil {

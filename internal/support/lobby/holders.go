@@ -1,9 +1,11 @@
 package lobby
 
 import (
+	"cmp"
 	"container/heap"
 	"net"
 	"net/netip"
+	"time"
 )
 
 // name is whom a seat counts for: a stranger's network, or a credential.
@@ -13,11 +15,23 @@ type name struct {
 }
 
 // Network names the addresses that count as one stranger with the seat's.
-func (s *Seat) Network() string { return networkOf(s.Conn).String() }
+func (s *Seat) Network() string { return networkOf(s.Conn.RemoteAddr()).String() }
+
+// IsFor notes the client that a stranger's connection says it is a proxy for. Anyone can say that, so it decides only which of the
+// connections from one address is displaced.
+func (s *Seat) IsFor(client net.Addr) {
+	s.lobby.mu.Lock()
+	defer s.lobby.mu.Unlock()
+	if h := s.holder; h != nil && !s.isKnown() && !s.client.IsValid() {
+		if s.client = networkOf(client); s.client.IsValid() {
+			h.count(s.client, 1)
+		}
+	}
+}
 
 // networkOf returns a caller's address. In IPv6 that is its /64, since one machine can use all of that.
-func networkOf(conn net.Conn) netip.Prefix {
-	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
+func networkOf(caller net.Addr) netip.Prefix {
+	remote, _ := caller.(*net.TCPAddr)
 	addr := remote.AddrPort().Addr().Unmap()
 	network, _ := addr.Prefix(min(addr.BitLen(), 64)) // Callers with no address count as one.
 	return network
@@ -32,6 +46,33 @@ type holder struct {
 	seats int
 	// weight is that of its seats.
 	weight int64
+	// clients counts those of its seats that name one, and named is their sum.
+	clients map[netip.Prefix]int
+	named   int
+}
+
+func (h *holder) count(client netip.Prefix, seats int) {
+	if h.clients == nil {
+		h.clients = map[netip.Prefix]int{}
+	}
+	h.named += seats
+	if h.clients[client] += seats; h.clients[client] == 0 {
+		delete(h.clients, client)
+	}
+}
+
+// firstOfABusyClient passes over the seats of clients that have fewer than the average, while the next has had its grace. Those that
+// name none count as one's.
+func (h *holder) firstOfABusyClient(grace time.Duration) *Seat {
+	const mostPassed = 256 // (I7)
+	unnamed := h.seats - h.named
+	clients := len(h.clients) + min(unnamed, 1)
+	for s, passed := h.first, 0; passed < mostPassed && time.Since(s.arrived) >= grace; s, passed = s.next, passed+1 {
+		if cmp.Or(h.clients[s.client], unnamed)*clients >= h.seats {
+			return s
+		}
+	}
+	return h.first
 }
 
 // holders is a heap, with whoever has the most seats on top.
@@ -71,6 +112,10 @@ func (hs *holders) add(who name, s *Seat) {
 }
 
 func (h *holder) remove(s *Seat) {
+	if s.client.IsValid() {
+		h.count(s.client, -1)
+		s.client = netip.Prefix{}
+	}
 	h.unlink(s)
 	s.holder, s.prev, s.next = nil, nil, nil
 	h.seats--

@@ -10,6 +10,7 @@ package lobby
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -58,6 +59,8 @@ type Seat struct {
 	holder     *holder
 	prev, next *Seat
 	idle       bool
+	// client is the network that a stranger's proxy has named, if any.
+	client netip.Prefix
 
 	metered metered
 	weight  int64
@@ -74,7 +77,7 @@ func (l *Lobby) Enter(conn net.Conn) *Seat {
 		return s
 	}
 	for len(l.seats) >= l.size || l.strangers.seats >= l.maxStrangers {
-		oldest := l.strangers.heaviest().first
+		oldest := l.strangers.heaviest().firstOfABusyClient(l.grace)
 		if left := l.grace - time.Since(oldest.arrived); left > 0 {
 			l.mu.Unlock()
 			time.Sleep(left)
@@ -86,7 +89,7 @@ func (l *Lobby) Enter(conn net.Conn) *Seat {
 	s := &Seat{Conn: conn, lobby: l, arrived: time.Now()}
 	s.metered = metered{conn, s}
 	l.seats[conn] = s
-	l.strangers.add(name{network: networkOf(conn)}, s)
+	l.strangers.add(name{network: networkOf(conn.RemoteAddr())}, s)
 	return s
 }
 

@@ -109,6 +109,29 @@ func TestTheCredentialWithMostSeatsMakesRoomForAnother(t *testing.T) {
 	})
 }
 
+func TestAFloodDisplacesNoOtherClientThatItsProxyNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New(32, 32)
+		through := func(proxy, client string) *conn {
+			c := dial(l, proxy)
+			c.IsFor(&net.TCPAddr{IP: net.ParseIP(client)})
+			return c
+		}
+		honest := []*conn{through("192.0.2.1", "198.51.100.1"), through("192.0.2.1", "198.51.100.2"), dial(l, "192.0.2.3")}
+		for range 100 {
+			through("192.0.2.1", "198.51.100.9")
+		}
+		for i := range 100 { // It is no proxy, and gains nothing by naming others.
+			through("192.0.2.2", fmt.Sprint("198.51.100.", i))
+		}
+		for i, c := range honest {
+			if !c.Claim("token") {
+				t.Errorf("honest client %d was displaced", i)
+			}
+		}
+	})
+}
+
 func TestAFloodDisplacesNoSlowClientOfTheSameProxy(t *testing.T) {
 	knownbug.Expect(t, "stranger-displaces-a-client-of-its-proxy", "the honest client was displaced")
 	synctest.Test(t, func(t *testing.T) {
