@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // withShardsOn deals the slots out in turn.
@@ -65,6 +67,14 @@ func TestAChainOfShardsLeavesThreeDomains(t *testing.T) {
 	layout := withShardsOn([]NodeID{1, 2, 3}, []NodeID{2, 3, 4}, []NodeID{3, 4, 5}, []NodeID{4, 5, 6}, []NodeID{5, 6, 7}).RowLayout()
 	if layout.Count != placesPerName {
 		t.Errorf("there are %d domains", layout.Count)
+	}
+}
+
+func TestNoTwoNodesTakeTwoDomainsOfSevenThatWereNine(t *testing.T) {
+	knownbug.Expect(t, "two-places-go-down-together", "nodes 4 and 7 take two domains")
+	layout := withShardsOn([]NodeID{1, 2, 3}, []NodeID{4, 5, 6}, []NodeID{4, 5, 7}, []NodeID{4, 3, 7}).RowLayout()
+	if layout.Count < placesPerName || layout.Domains[2] != layout.Domains[3] {
+		t.Error("nodes 4 and 7 take two domains, or too few are left")
 	}
 }
 

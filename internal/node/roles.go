@@ -104,7 +104,7 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 		report.Forfeits = worker.Forfeits()
 	}
 	if server := n.shardServer.Load(); server != nil {
-		report.Reindexing = server.Building()
+		report.Reindexing, report.FullShards = server.Building(), server.FullShards()
 	}
 	report.Failing = background.Failing()
 	return report

@@ -17,4 +17,4 @@ With five replicas, a sixth and a seventh node hold no shard, and an outage of t
 **What is left.** A chain stays if to join it would leave under three domains. While a cluster that has three grows, two places may move to the same new nodes until the rows follow.
 
 **Test.** `TestNoTwoNodesTakeTwoDomains`, `TestAChainOfShardsLeavesThreeDomains`, `TestAClusterThatIsGrowingFromOneSetOfNodesKeepsRows`, `TestSlotsWaitForTheRowsToGoAheadOfThem`
-and `TestNoShardGoesDownAloneInAClusterTooSmallForTwoDomains`.
+and `TestNoShardGoesDownAloneInAClusterTooSmallForTwoDomains`. `TestNoTwoNodesTakeTwoDomainsOfSevenThatWereNine` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/support/background"
 )
 
@@ -25,6 +26,8 @@ type StoreReport struct {
 	CopiesBehind bool `json:",omitempty"`
 	// Reindexing counts its members of shards whose tables are not complete.
 	Reindexing int `json:",omitempty"`
+	// FullShards are those that it leads, and that refuse new refs.
+	FullShards []cluster.ShardID `json:",omitempty"`
 	// Forfeits is the undo that the node has given up, as the cluster's maintenance owner.
 	Forfeits []cluster.Forfeit `json:",omitempty"`
 	// Failing is the background work that keeps failing there.
@@ -41,7 +44,7 @@ type BucketStatus struct {
 // addStores sums up the nodes' reports.
 func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*pong) {
 	problems := map[string]string{}
-	var troubled []string
+	var troubled, full []string
 	var lostIn []cluster.RepoID
 	for i, pong := range pongs {
 		if pong == nil {
@@ -50,6 +53,9 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 		s.LostPacks += pong.Store.LostPacks
 		lostIn = append(lostIn, pong.Store.LostIn...)
 		s.Reindexing += pong.Store.Reindexing
+		for _, id := range pong.Store.FullShards {
+			full = append(full, etcdgroup.Name(id))
+		}
 		s.Forfeits = append(s.Forfeits, pong.Store.Forfeits...)
 		s.Nodes[i].Failing = pong.Store.Failing
 		if problem := pong.Store.BucketProblem; problem != "" {
@@ -70,6 +76,10 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 		if slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Leaving }) {
 			s.note(Degraded, "A node's removal waits until the lost packs that it had are mended or given up.")
 		}
+	}
+	if slices.Sort(full); len(full) > 0 {
+		s.note(Degraded, "New refs are refused by %s, for want of room, and near the quota all but deletions are. Add nodes with the "+
+			"refs role, or delete refs. `coppice names list` shows whose names take room.", list(slices.Compact(full), "and"))
 	}
 	if s.Reindexing > 0 {
 		s.note(Repairing, "%d members of shards are building their tables of commits. Nothing is at risk, but until that ends "+

@@ -30,3 +30,11 @@ func TestStatusNamesTheRepositoriesThatHaveLostPacks(t *testing.T) {
 		t.Errorf("an unconfirmed token is told:\n%s", public)
 	}
 }
+
+func TestAClusterWithAFullShardIsDegraded(t *testing.T) {
+	s := &Status{Health: Healthy, Nodes: []NodeStatus{{Name: "n1"}}}
+	s.addStores(&cluster.State{}, []cluster.Node{{Name: "n1"}}, []*pong{{Store: StoreReport{FullShards: []cluster.ShardID{2}}}})
+	if s.Health != Degraded || !strings.Contains(strings.Join(s.Advice, " "), "shard-2") {
+		t.Errorf("it is %s: %v", s.Health, s.Advice)
+	}
+}

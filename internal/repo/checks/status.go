@@ -180,7 +180,7 @@ func ReportIf(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, p
 		}
 		retracts = s.State != Success && mayHavePassed(earlier)
 		all := trim(append([]Status{s}, earlier...))
-		_, err = db.SwapNotes(ctx, permit, put(records[0].Key, records[0].Version, all))
+		_, err = db.SwapNotesFor(ctx, s.Reporter, permit, put(records[0].Key, records[0].Version, all))
 		return err
 	})
 	if err != nil || !retracts {

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func withTinyLimits(t *testing.T) {
@@ -236,4 +237,16 @@ func TestAFleetIsShownTheLatestRefsOfItsOtherCredentials(t *testing.T) {
 			w.wantShown(w.db, fleet, latest...)
 		}
 	})
+}
+
+func TestADeadShardStopsOnlyItsOwnRefsOfALargeOwner(t *testing.T) {
+	knownbug.Expect(t, "dead-shard-stops-a-large-owner", "cannot say which refs are the caller's")
+	set(t, &MaxRows, 40)
+	w := newWorld(t, 3)
+	w.push(ann, numbered("b", 50)...)
+	w.settle()
+	w.down.Store(w.shards()[0], true)
+	if _, err := Shown(t.Context(), w.db, request(ann)); err != nil {
+		t.Error(err)
+	}
 }

@@ -42,9 +42,14 @@ func (db *DB) Notes(ctx context.Context, r refstore.Range) iter.Seq2[*Record, er
 }
 
 // SwapNotes applies one transaction, with the errors of a refstore.Store's Swap. The permit may be nil.
-func (db *DB) SwapNotes(ctx context.Context, permit Permit, steps ...refstore.Step) (version refstore.Version, err error) {
+func (db *DB) SwapNotes(ctx context.Context, permit Permit, steps ...refstore.Step) (refstore.Version, error) {
+	return db.SwapNotesFor(ctx, "", permit, steps...)
+}
+
+// SwapNotesFor is SwapNotes with a refstore.Txn's Payer.
+func (db *DB) SwapNotesFor(ctx context.Context, payer string, permit Permit, steps ...refstore.Step) (version refstore.Version, err error) {
 	for range maxAttempts {
-		txn := refstore.Txn{Steps: steps}
+		txn := refstore.Txn{Steps: steps, Payer: payer}
 		if permit != nil {
 			if txn.Relies.Policy, err = permit(ctx, db.watermark.Load().Policy); err != nil {
 				break

@@ -128,6 +128,9 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, owners.ErrTooManyNamers):
 		return Problemf(http.StatusConflict, "%v; use another, or add /~ to the URL, or ask an administrator to run "+
 			"`coppice names forget` for the revoked ones", owners.ErrTooManyNamers)
+	case errors.Is(err, refstore.ErrShardFull):
+		return Problemf(http.StatusInsufficientStorage, "a shard of the cluster is full, and nothing was changed; "+
+			"delete refs, or ask its operator to add nodes")
 	case errors.Is(err, refstore.ErrPastShare):
 		return Problemf(http.StatusConflict, "%v; add /~/PREFIX to the URL, or ask an administrator to replace the token and run "+
 			"`coppice names forget`, or to add nodes", refstore.ErrPastShare)

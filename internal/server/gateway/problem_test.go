@@ -20,3 +20,11 @@ func TestAPackThatIsGoneButNotYetMarkedPointsToFsck(t *testing.T) {
 		t.Errorf("the caller is told %q", got.Message)
 	}
 }
+
+func TestAFullShardIsNotToldAsAnOutage(t *testing.T) {
+	for _, err := range []error{refstore.ErrShardFull, refstore.ErrPastShare} {
+		if got := problemFrom(err); got.Status == http.StatusServiceUnavailable || !strings.Contains(got.Message, "add nodes") {
+			t.Errorf("%v is told as %v", err, got)
+		}
+	}
+}

@@ -183,6 +183,9 @@ type Txn struct {
 	Sideload Sideload
 	// Partial is as in a Query, but no other gateway is tried.
 	Partial bool
+	// Payer is the credential for which a value is written again whole, if a small request can have that done to a large one. The
+	// store keeps old values for a while, so it may have one payer's writes wait, or fail with ErrBusy.
+	Payer string
 }
 
 // A Sideload is a blob that the shard replicates along with a swap, and leaves in its members' pack stores. They may be
@@ -246,6 +249,8 @@ var (
 	ErrPartial = errors.New("some shards were left out")
 	// ErrNoSideload means that the shard takes no such sideload just now, and nothing was written.
 	ErrNoSideload = errors.New("the shard cannot store a pack with this write")
+	// ErrShardFull is an ErrUnavailable of a shard that answers, but is near its quota.
+	ErrShardFull = fmt.Errorf("%w: it is full", ErrUnavailable)
 	// ErrBusy means that too many writers wait for one key or shard, and nothing was written.
 	ErrBusy = errors.New("too many writers are waiting")
 )

@@ -24,6 +24,7 @@ func (r *SwapRequest) Fields(c *message.Codec) {
 	message.Text(c, 3, &r.Sideload.Name)
 	message.List(c, 4, &r.Sideload.Nodes, func(id *cluster.NodeID, c *message.Codec) { message.Int(c, 1, id) })
 	message.Bytes(c, 5, &r.Sideload.Data)
+	message.Text(c, 6, &r.Payer)
 }
 
 // AppendTxn appends the body of a swap.
@@ -92,7 +93,7 @@ func (s SwapReply) Err(shard cluster.ShardID) error {
 	case NoSideload:
 		return refstore.ErrNoSideload
 	case Full:
-		return fmt.Errorf("%w: shard %d is full; delete refs, or add nodes with the refs role", refstore.ErrUnavailable, shard)
+		return fmt.Errorf("shard %d: %w; delete refs, or add nodes with the refs role", shard, refstore.ErrShardFull)
 	}
 	return fmt.Errorf("%w: shard %d did not confirm the write", refstore.ErrUnknown, shard)
 }

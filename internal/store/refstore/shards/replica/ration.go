@@ -8,8 +8,8 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// ration keeps readers from stopping the writes of refs. It goes by the holders of sets, which are credentials, and lasts for one
-// run of a leader.
+// ration keeps names and statuses from stopping the writes of refs. It goes by the holders of sets and the payers of swaps, which are
+// credentials, and lasts for one run of a leader.
 //
 // A shard keeps each value that was written for proto.History. So however empty it is, a holder may write only so fast.
 // Once it is two thirds of the way to full, a holder's sets may grow by only so much. One that is at its limit takes only removals.
@@ -30,6 +30,8 @@ const (
 	// A holder may write rationBytes at once, and so many more in each proto.History. Each write is allowed usualWriteBytes
 	// beside that, so that a fleet's small ones never wait.
 	rationBytes, usualWriteBytes = 32 << 20, 1 << 10
+	// usualSwapBytes takes its place in a swap. It holds a few statuses of one check.
+	usualSwapBytes = 2 << 10
 )
 
 func (r *replica) currentRation() ration {
@@ -60,7 +62,7 @@ func (r ration) isPastShare(m refstore.Merge) bool {
 
 // mustWait is false of what workers and restores load, since they write each set once.
 func (r ration) mustWait(m refstore.Merge) bool {
-	return m.How == refstore.Add && r.paidAt[refstore.HolderOf(m.Name)].Sub(r.now) >= proto.History
+	return m.How == refstore.Add && r.isSpent(refstore.HolderOf(m.Name))
 }
 
 func (r ration) charge(name string, grown, written int) {
@@ -70,7 +72,28 @@ func (r ration) charge(name string, grown, written int) {
 		r.grown[holder] += int64(grown)
 	}
 	if written > 0 {
-		owed := max(r.paidAt[holder].Sub(r.now), 0) + proto.History/rationBytes*time.Duration(written-usualWriteBytes)
-		r.paidAt[holder] = r.now.Add(min(owed, proto.History+proto.History/8)) // After a restore it is not to wait for long.
+		r.owe(holder, written-usualWriteBytes)
 	}
+}
+
+func (r ration) isSpent(holder string) bool { return r.paidAt[holder].Sub(r.now) >= proto.History }
+
+func (r ration) owe(holder string, bytes int) {
+	owed := max(r.paidAt[holder].Sub(r.now), 0) + proto.History/rationBytes*time.Duration(bytes)
+	r.paidAt[holder] = r.now.Add(min(owed, proto.History+proto.History/8)) // After a restore it is not to wait for long.
+}
+
+// paysFor charges a swap to its payer, if it has one, and reports whether it may be made now.
+func (r *replica) paysFor(txn refstore.Txn) bool {
+	if txn.Payer == "" {
+		return true
+	}
+	r.rationing.Lock()
+	defer r.rationing.Unlock()
+	room, payer := r.currentRation(), " "+txn.Payer // No holder of a set has a blank.
+	if room.isSpent(payer) {
+		return false
+	}
+	room.owe(payer, txn.Size()-usualSwapBytes)
+	return true
 }

@@ -45,3 +45,26 @@ func TestOnlyTheAddsOfACredentialThatIsPastItsRationWait(t *testing.T) {
 		t.Errorf("the verdicts are %+v: %v", got, err)
 	}
 }
+
+func TestOnlyTheSwapsOfAPayerThatIsPastItsRationWait(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.NewFixture(), r.leader(1)
+	write := func(payer, name string) refstore.Txn {
+		return refstore.Txn{Payer: payer, Steps: []refstore.Step{{Key: f.Key(name), Put: make([]byte, 256<<10)}}}
+	}
+	if _, err := f.Store.Swap(t.Context(), write("greedy", "first")); err != nil {
+		t.Fatal(err)
+	}
+	leader.rationing.Lock()
+	if len(leader.paidAt) != 1 {
+		t.Errorf("the shard has charged %v", leader.paidAt)
+	}
+	leader.currentRation().owe(" greedy", 2*rationBytes)
+	leader.rationing.Unlock()
+	for payer, want := range map[string]proto.Verdict{"greedy": proto.Busy, "modest": proto.Applied, "": proto.Applied} {
+		if reply, err := leader.swap(t.Context(), write(payer, "by-"+payer)); err != nil || reply.Verdict != want {
+			t.Errorf("the swap of %q ends in %v: %v", payer, reply.Verdict, err)
+		}
+	}
+}

@@ -237,3 +237,13 @@ func (r *replica) rewriteDatabase() error {
 	r.log.Info("defragmented", "before", before, "after", after, "took", time.Since(began))
 	return nil
 }
+
+// FullShards returns those that this node leads, and that refuse new refs.
+func (s *Server) FullShards() (ids []cluster.ShardID) {
+	for _, hosted := range s.replicas.Range {
+		if r := hosted.(*replica); r.full.Load() && r.leads() {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids
+}

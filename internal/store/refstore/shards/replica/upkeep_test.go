@@ -130,8 +130,11 @@ func TestAFullShardTakesNoNewKeysButStillChangesAndDeletes(t *testing.T) {
 	f.Set(f.Key("x"), "one")
 	leader, create := r.leader(1), refstore.Txn{Steps: []refstore.Step{{Key: f.Key("y"), Put: []byte("y")}}}
 	r.setFullBytes(leader, 0)
-	if _, err := f.Store.Swap(t.Context(), create); !errors.Is(err, refstore.ErrUnavailable) {
+	if _, err := f.Store.Swap(t.Context(), create); !errors.Is(err, refstore.ErrUnavailable) || !errors.Is(err, refstore.ErrShardFull) {
 		t.Errorf("a create: %v", err)
+	}
+	if full := r.Server(1, 0).(*Server).FullShards(); len(full) != 1 {
+		t.Errorf("the node reports %v as full", full)
 	}
 	f.Set(f.Key("x"), "two")
 	f.Set(f.Key("x"), "")
