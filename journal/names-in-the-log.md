@@ -79,7 +79,7 @@ The 2.3 calls of `packs.read` in a unit are each member's to itself, for its tab
 - Names take room in the shards: by estimate 20 KB for a caller with 1,500, and 200 bytes of history for each new one. A read token with no quota can add them under invented user names.
   At first a shard took them up to 84% of its quota, and a model testing from outside saw that this stops everyone's new refs. Now, past half the quota, each credential may add 96 MiB more under one run of a leader.
   What it has added stays until its refs are deleted and 90 days have passed, or an administrator revokes it and runs `coppice names forget`. `coppice names list` shows whose they are.
-  To drop them with the token was not built: a user's next token inherits them, so each rotation would leave branches stale in silence. Nor was a lower bound for each credential, since one that mints for 45,000 users needs about a gigabyte.
+  To drop them with the token was not built: a user's next token inherits them, so each rotation would leave branches stale in silence. Nor was a lower bound for each credential, since one that mints for 45,000 users needs about a gigabyte. 0.6 [has one above that](bugs/names-fill-half-of-a-shard.md).
 - With no other client, a new name is two log entries, of about 500 allocations each. So a lone push and its five first fetches allocate 14,200 times, where they did 9,300, and the guard for that case was raised.
 - While the rows are being built, a read needs every home.
 - With two failure domains down, a fetch by name fails for those users who have two of their three places there, as their pushes do. Eight slots outlasted that.
