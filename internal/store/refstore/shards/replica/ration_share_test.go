@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -26,9 +27,11 @@ func TestOneCredentialsNamesCannotTakeHalfOfAShard(t *testing.T) {
 		}
 	}
 	leader.fullBytes.Store(fullBytes)
-	if err := leader.weigh(t.Context()); err != nil { // A new leader has counted nothing.
-		t.Fatal(err)
-	}
+	grouptest.Await(t, "the leader to weigh what it has not counted", func() bool {
+		leader.rationing.Lock()
+		defer leader.rationing.Unlock()
+		return leader.weights != nil
+	})
 	if err := merge(refstore.Add, users, "greedy"); !errors.Is(err, refstore.ErrPastShare) {
 		t.Errorf("past its share: %v", err)
 	}
