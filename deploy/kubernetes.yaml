@@ -6,7 +6,7 @@ spec:
   selector: { app.kubernetes.io/name: coppice }
   ports: [{ name: http, port: 7400 }]
 ---
-# Nodes must reach each other to become ready.
+# Nodes must reach each other to become ready. While none is ready, an operator's commands go to coppice-nodes:7400 too.
 apiVersion: v1
 kind: Service
 metadata: { name: coppice-nodes }
@@ -14,7 +14,7 @@ spec:
   clusterIP: None
   publishNotReadyAddresses: true
   selector: { app.kubernetes.io/name: coppice }
-  ports: [{ name: nodes, port: 7700 }]
+  ports: [{ name: nodes, port: 7700 }, { name: http, port: 7400 }]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -167,7 +167,7 @@ func TestGitIsSoonerToldOfANodeThatFallsSilentThanTheAPIIs(t *testing.T) {
 	}
 }
 
-func TestASilentNodeIsGivenNoLongerOverSSHThanOverHTTP(t *testing.T) {
+func TestASilentNodeIsGivenNoLongerOverSSHThanAPushIs(t *testing.T) {
 	t.Parallel()
 	node, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -175,7 +175,7 @@ func TestASilentNodeIsGivenNoLongerOverSSHThanOverHTTP(t *testing.T) {
 	}
 	defer node.Close()
 	at := node.Addr().String()
-	f := start(t, "haproxy.cfg", "", "timeout server 10m", "timeout server 1s", "git1:2222", at, "git2:2222", at, "git3:2222", at)
+	f := start(t, "haproxy.cfg", "", "timeout server 90s", "timeout server 1s", "git1:2222", at, "git2:2222", at, "git3:2222", at)
 	conn, err := net.Dial("tcp", f.ssh)
 	f.check(err)
 	defer conn.Close()

@@ -3,7 +3,8 @@
 //
 // It saves round trips by keeping connections open (home.go), and by answering itself what home always answers alike (opening.go).
 // It saves bytes by having packs and LFS files sent as recipes (service/recipe), which it expands (expand.go) from the parts
-// on its disk (disk.go). A part that it lacks is fetched once, however many clients wait for it (parts.go).
+// on its disk (disk.go). A part that it lacks is fetched once, however many clients wait for it (parts.go), and
+// it reads ahead only as far as the link allows (window.go).
 package cache
 
 import (

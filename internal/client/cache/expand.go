@@ -29,7 +29,7 @@ import (
 const (
 	// A batch is one request for parts. It ends at batchBytes, of which batchLiteralBytes may be in memory.
 	batchBytes, batchLiteralBytes = 4 << 20, 128 << 10
-	// batchesAhead sets the pace of a cold clone: 64 MiB a round trip. On a small disk, they take a quarter of it at most.
+	// batchesAhead sets the pace of a cold clone on a wide link: 64 MiB a round trip. On a small disk, they take a quarter of it at most.
 	batchesAhead = 16
 
 	// An open recipe pauses once home has been silent for pauseAfter, and fails after failAfter. That outlasts home's own pause.
@@ -60,7 +60,8 @@ type expansion struct {
 	position protocol.Position
 
 	// band frames the content, once the recipe has started.
-	band       *protocol.Sideband
+	band       content
+	keepAlives <-chan time.Time
 	staysOpen  bool
 	lastTicket atomic.Pointer[string]
 	lastHeard  atomic.Pointer[time.Time]
@@ -70,6 +71,12 @@ type expansion struct {
 type step struct {
 	literal []byte
 	part    recipe.Part
+}
+
+// batch is the steps of one request for parts. needed is closed once the client has come to them.
+type batch struct {
+	steps  []step
+	needed chan struct{}
 }
 
 // expand returns the body to give the client. A fetch that fails says why, and a file is cut short.
@@ -143,17 +150,18 @@ func (x *expansion) follow(ctx context.Context, first []byte) error {
 	if err != nil || start.Kind != recipe.Start {
 		return errMalformed
 	}
-	framing := protocol.Sideband64K
 	if x.isFile {
-		framing = protocol.NoSideband
+		x.band = &trickle{to: x.out}
+	} else {
+		x.band = protocol.NewSideband(x, protocol.Sideband64K)
 	}
-	x.band, x.staysOpen = protocol.NewSideband(x, framing), start.StaysOpen
+	x.staysOpen, x.keepAlives = start.StaysOpen, time.Tick(keepAliveEvery)
 	x.lastTicket.Store(new(""))
 	x.lastHeard.Store(new(time.Now()))
 
 	ctx, fail := context.WithCancelCause(ctx)
 	spool := newSpool(x.parts.disk)
-	batches := make(chan []step, min(batchesAhead, x.parts.disk.most/4/batchBytes))
+	batches := make(chan batch, min(batchesAhead, x.parts.disk.most/4/batchBytes))
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		if err := x.listen(spool); err != nil {
@@ -209,10 +217,10 @@ func (x *expansion) listen(spool *spool) error {
 func (x *expansion) ticket() string { return *x.lastTicket.Load() }
 
 // plan closes batches at the end of the recipe.
-func (x *expansion) plan(ctx context.Context, spool *spool, batches chan<- []step) error {
+func (x *expansion) plan(ctx context.Context, spool *spool, batches chan<- batch) error {
 	for ended := false; !ended; {
-		var batch []step
-		for bytes, literalBytes := 0, 0; !ended && bytes < batchBytes && literalBytes < batchLiteralBytes && len(batch) < recipe.MaxLinks; {
+		var steps []step
+		for bytes, literalBytes := 0, 0; !ended && bytes < batchBytes && literalBytes < batchLiteralBytes && len(steps) < recipe.MaxLinks; {
 			packet, err := spool.pop(ctx)
 			if err != nil {
 				return err
@@ -220,23 +228,27 @@ func (x *expansion) plan(ctx context.Context, spool *spool, batches chan<- []ste
 			switch packet[0] {
 			case bandProgress:
 			case bandData:
-				batch, literalBytes = append(batch, step{literal: packet[1:]}), literalBytes+len(packet)
+				steps, literalBytes = append(steps, step{literal: packet[1:]}), literalBytes+len(packet)
 			default:
 				s, err := recipe.ParseStep(packet[1:])
 				if ended = s.Kind == recipe.End; err != nil || !ended && s.Kind != recipe.Stored {
 					return errMalformed
 				} else if !ended {
-					batch, bytes = append(batch, step{part: s.Part}), bytes+s.Part.Bytes
+					steps, bytes = append(steps, step{part: s.Part}), bytes+s.Part.Bytes
 				}
 			}
 		}
-		if keepsParts := cap(batches) > 0 && !x.parts.disk.failing.Load(); keepsParts {
-			x.parts.fetch(x, batch)
-		}
+		next := batch{steps, make(chan struct{})}
 		select {
-		case batches <- batch:
+		case batches <- next:
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+		switch keepsParts := cap(batches) > 0 && !x.parts.disk.failing.Load(); {
+		case keepsParts && x.staysOpen:
+			x.parts.fetchAhead(ctx, x, next)
+		case keepsParts: // The recipe is short, and its ticket will not be renewed.
+			x.parts.fetch(x, steps)
 		}
 	}
 	close(batches)
@@ -244,20 +256,21 @@ func (x *expansion) plan(ctx context.Context, spool *spool, batches chan<- []ste
 }
 
 // send writes the content, and then its checksum unless newHash is nil.
-func (x *expansion) send(ctx context.Context, batches <-chan []step, newHash func() hash.Hash) error {
+func (x *expansion) send(ctx context.Context, batches <-chan batch, newHash func() hash.Hash) error {
 	var checksum hash.Hash
-	content := io.Writer(x.band)
+	out := io.Writer(x.band)
 	if newHash != nil {
 		checksum = newHash()
-		content = io.MultiWriter(checksum, x.band)
+		out = io.MultiWriter(checksum, x.band)
 	}
 	for {
-		batch, err := await(ctx, x, batches)
+		next, err := await(ctx, x, batches)
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err == nil {
-			err = x.sendBatch(ctx, content, batch)
+			close(next.needed)
+			err = x.sendBatch(ctx, out, next.steps)
 		}
 		if err != nil {
 			return err
@@ -269,16 +282,16 @@ func (x *expansion) send(ctx context.Context, batches <-chan []step, newHash fun
 	return x.band.Close()
 }
 
-func (x *expansion) sendBatch(ctx context.Context, content io.Writer, batch []step) error {
+func (x *expansion) sendBatch(ctx context.Context, out io.Writer, steps []step) error {
 	// After a miss, flights has what the rest of the batch lacks. So a disk that keeps nothing costs a round trip a batch.
-	flights := make([]*flight, len(batch))
-	for i, s := range batch {
+	flights := make([]*flight, len(steps))
+	for i, s := range steps {
 		data := s.literal
 		for attempts := 0; data == nil; {
 			f := flights[i]
 			if flights[i] = nil; f == nil {
-				if data = x.read(batch[i:]); data == nil {
-					copy(flights[i:], x.parts.fetch(x, batch[i:]))
+				if data = x.read(steps[i:]); data == nil {
+					copy(flights[i:], x.parts.fetch(x, steps[i:]))
 				}
 				continue
 			}
@@ -295,7 +308,7 @@ func (x *expansion) sendBatch(ctx context.Context, content io.Writer, batch []st
 		if err := x.mayGoOn(ctx); err != nil {
 			return err
 		}
-		if _, err := content.Write(data); err != nil {
+		if _, err := out.Write(data); err != nil {
 			return err
 		}
 	}
@@ -338,7 +351,7 @@ func await[T any](ctx context.Context, x *expansion, from <-chan T) (value T, _ 
 			return value, nil
 		case <-ctx.Done():
 			return value, context.Cause(ctx)
-		case <-time.After(keepAliveEvery):
+		case <-x.keepAlives:
 			if err := cmp.Or(x.band.KeepAlive(), x.out.Flush()); err != nil {
 				return value, err
 			}

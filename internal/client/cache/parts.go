@@ -6,21 +6,27 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/service/recipe"
 )
 
-// partTimeout is how long home may take over the next part of an answer.
-const partTimeout = time.Minute
+const (
+	// A request that a client waits for fails once it has brought no byte for partSilence.
+	partSilence = time.Minute
+	// One that reads ahead is given up if a part takes aheadTimeout, so that a link which has narrowed is soon rid of it.
+	aheadTimeout = 15 * time.Second
+)
 
 var errDamaged = errors.New("a part was damaged on its way")
 
 // parts fetches what the disk lacks. However many clients want a part at once, it is fetched once.
 type parts struct {
-	home *home
-	disk *disk
+	home   *home
+	disk   *disk
+	window *window
 
 	mu      sync.Mutex
 	flights map[recipe.Key]*flight
@@ -38,40 +44,84 @@ type flight struct {
 }
 
 func newParts(home *home, disk *disk) *parts {
-	return &parts{home: home, disk: disk, flights: map[recipe.Key]*flight{}}
+	return &parts{home: home, disk: disk, window: newWindow(), flights: map[recipe.Key]*flight{}}
 }
 
 // fetch returns a flight for each stored step that the disk lacks, and asks in one request for those that had none.
 func (p *parts) fetch(by *expansion, steps []step) []*flight {
-	flights := make([]*flight, len(steps))
-	var begun []*flight
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for i, s := range steps {
-		if flights[i] = p.flights[s.part.Key]; flights[i] == nil && s.literal == nil && !p.disk.has(s.part.Key) {
-			flights[i] = &flight{part: s.part, by: by, done: make(chan struct{})}
-			p.flights[s.part.Key], begun = flights[i], append(begun, flights[i])
-		}
-	}
+	flights, begun := p.book(by, steps)
 	if len(begun) > 0 {
-		go p.fly(by.ticket(), begun)
+		p.window.begin()
+		go func() {
+			defer p.window.end()
+			p.fly(by.ticket(), begun, nil)
+		}()
 	}
 	return flights
 }
 
-func (p *parts) fly(ticket string, flights []*flight) {
+// fetchAhead is fetch once the window has room. If the client comes to the batch before that, it does nothing.
+func (p *parts) fetchAhead(ctx context.Context, by *expansion, b batch) {
+	if !p.lacksAny(b.steps) || !p.window.enter(ctx, b.needed) {
+		return
+	}
+	_, begun := p.book(by, b.steps)
+	if len(begun) == 0 {
+		p.window.leave()
+		return
+	}
+	p.window.begin()
+	go func() {
+		defer p.window.end()
+		defer p.window.leave()
+		p.fly(by.ticket(), begun, b.needed)
+	}()
+}
+
+func (p *parts) lacksAny(steps []step) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(steps, p.lacks)
+}
+
+// lacks reports whether a step's part is neither here nor on its way. It is called with mu held.
+func (p *parts) lacks(s step) bool {
+	return s.literal == nil && p.flights[s.part.Key] == nil && !p.disk.has(s.part.Key)
+}
+
+// book returns the flights of some steps, and those among them that are new.
+func (p *parts) book(by *expansion, steps []step) (flights, begun []*flight) {
+	flights = make([]*flight, len(steps))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, s := range steps {
+		if flights[i] = p.flights[s.part.Key]; p.lacks(s) {
+			flights[i] = &flight{part: s.part, by: by, done: make(chan struct{})}
+			p.flights[s.part.Key], begun = flights[i], append(begun, flights[i])
+		}
+	}
+	return flights, begun
+}
+
+// fly makes one request. That reads ahead until needed is closed, unless needed is nil.
+func (p *parts) fly(ticket string, flights []*flight, needed <-chan struct{}) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	stall := time.AfterFunc(partTimeout, func() { cancel(context.DeadlineExceeded) })
-	defer stall.Stop()
+	stall := &stallWatch{needed: needed, timer: time.AfterFunc(partSilence, func() { cancel(context.DeadlineExceeded) })}
+	defer stall.timer.Stop()
+	stall.beginPart()
 	body, err := p.ask(ctx, ticket, flights)
 	if err == nil {
 		defer body.Close()
+		stall.body = body
+	} else {
+		p.window.note(time.Since(stall.due), false)
 	}
 	for i, f := range flights {
 		if err == nil {
-			f.data, err = p.receive(body, f.part)
-			stall.Reset(partTimeout)
+			f.data, err = p.receive(stall, f.part)
+			p.window.note(time.Since(stall.due), err == nil)
+			stall.beginPart()
 		}
 		p.mu.Lock()
 		delete(p.flights, f.part.Key)
@@ -82,6 +132,41 @@ func (p *parts) fly(ticket string, flights []*flight) {
 	if err == nil {
 		_, _ = body.Read(make([]byte, 1)) // A connection lasts only if its answer is read to the end.
 	}
+}
+
+// stallWatch reads an answer of parts, and puts off the timer that ends it.
+type stallWatch struct {
+	body   io.Reader
+	timer  *time.Timer
+	needed <-chan struct{}
+	// due is when the wait for the present part began.
+	due time.Time
+}
+
+func (w *stallWatch) isAhead() bool {
+	select {
+	case <-w.needed:
+		return false
+	default:
+		return w.needed != nil
+	}
+}
+
+func (w *stallWatch) beginPart() {
+	w.due = time.Now()
+	if w.isAhead() {
+		w.timer.Reset(aheadTimeout)
+	} else {
+		w.timer.Reset(partSilence)
+	}
+}
+
+func (w *stallWatch) Read(p []byte) (int, error) {
+	if !w.isAhead() {
+		w.timer.Reset(partSilence)
+	}
+	const stepBytes = 16 << 10 // A read of a chunked body returns only when it is full.
+	return w.body.Read(p[:min(len(p), stepBytes)])
 }
 
 func (p *parts) ask(ctx context.Context, ticket string, flights []*flight) (io.ReadCloser, error) {

@@ -69,6 +69,8 @@ type site struct {
 	posts atomic.Int64
 	// offered is the sum of the rooms that home has been told of.
 	offered atomic.Int64
+	// isNarrow has the cache read in small pieces, as they would come.
+	isNarrow atomic.Bool
 	// tamper, if set, is shown all that the cache reads from home.
 	tamper atomic.Pointer[func(net.Conn, []byte) error]
 }
@@ -159,6 +161,9 @@ func (l *link) Write(p []byte) (int, error) {
 }
 
 func (l *link) Read(p []byte) (int, error) {
+	if l.site.isNarrow.Load() {
+		p = p[:min(len(p), 4<<10)]
+	}
 	n, err := l.Conn.Read(p)
 	l.asking.Store(false)
 	l.site.carried.Add(int64(n))

@@ -2,13 +2,17 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Git sends commands that fill its buffer before it begins to prepare their pack.
@@ -41,4 +45,46 @@ func TestAPackMayBeAsLateAsItsCommandsAreLong(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The shipped proxies give up on a push whose node is silent for much over a minute.
+func TestAPushIsKeptAliveFromTheEndOfItsRequest(t *testing.T) {
+	deletion := protocol.PushRequest{Capabilities: protocol.Capabilities{"report-status", "side-band-64k"}}
+	for _, isStreamed := range []bool{false, true} {
+		refs := new(lateWrites)
+		var sound *pushtest.Cluster
+		onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+			sound, refs.Store = c, c.Refs
+			return c.Gateway(refs, c.Packs)
+		}, func(t *testing.T, s *site) {
+			sound.Push("refs/heads/doomed", s.First, s.Client.Pack(s.First, s.First))
+			deletion.Updates = []protocol.Update{{Ref: "refs/heads/doomed", Old: s.First}}
+			var body bytes.Buffer
+			w := protocol.NewWriter(&body)
+			deletion.Write(w)
+			w.Send()
+			request := io.Reader(&body)
+			if isStreamed {
+				request = io.MultiReader(request)
+			}
+			refs.isLate.Store(true)
+			_, answer := s.do("ann", s.writer, receivePack, request)
+			if !strings.HasPrefix(answer, "0005\x01") || !strings.Contains(answer, "ok refs/heads/doomed") {
+				t.Errorf("a slow deletion, streamed: %v, got %q", isStreamed, answer)
+			}
+		})
+	}
+}
+
+// lateWrites holds each write up for longer than a push is left silent.
+type lateWrites struct {
+	refstore.Store
+	isLate atomic.Bool
+}
+
+func (l *lateWrites) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if l.isLate.Load() {
+		time.Sleep(6 * time.Second)
+	}
+	return l.Store.Swap(ctx, txn)
 }

@@ -54,7 +54,8 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 	asked := offloadedRequest{
 		route: route, host: r.Host, isSecure: r.TLS != nil, from: r.RemoteAddr, header: flatten(r.Header), body: make([]byte, r.ContentLength),
 	}
-	n, err := io.ReadFull(r.Body, asked.body)
+	n, readErr := io.ReadFull(r.Body, asked.body)
+	err := readErr
 	var answer offloadedAnswer
 	if err == nil {
 		var reply []byte
@@ -63,10 +64,7 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 		}
 	}
 	if err != nil {
-		r.Body = struct {
-			io.Reader
-			io.Closer
-		}{io.MultiReader(bytes.NewReader(asked.body[:n]), r.Body), r.Body}
+		r.Body = &rereadBody{ReadCloser: r.Body, read: asked.body[:n], err: readErr, from: reading{w}}
 		return false
 	}
 	if answer.wasShed {
@@ -79,6 +77,27 @@ func (g *Gateway) offload(w http.ResponseWriter, r *http.Request, route route) b
 	w.WriteHeader(answer.status)
 	_, _ = w.Write(answer.body) // A client that has gone needs no answer.
 	return true
+}
+
+// rereadBody gives again what has been read of a body, and then any failure. So a client that has stalled is not waited for twice.
+type rereadBody struct {
+	io.ReadCloser
+	read []byte
+	err  error
+	from reading
+}
+
+func (b *rereadBody) Read(p []byte) (int, error) {
+	switch {
+	case len(b.read) > 0:
+		n := copy(p, b.read)
+		b.read = b.read[n:]
+		return n, nil
+	case b.err != nil:
+		_ = b.from.setDeadline(time.Now()) // or net/http would wait for the rest
+		return 0, b.err
+	}
+	return b.ReadCloser.Read(p)
 }
 
 // isWorthOffloading leaves out a push, whose work goes to a leader in any case.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -127,6 +128,38 @@ func TestOnlyAClientsOwnGatewayTakesItForARacer(t *testing.T) {
 	rpctest.Eventually(t, "its own gateway counts those that come to nothing", func() bool {
 		clone.Run("push", "--dry-run", f.url, "topic:refs/heads/other")
 		return f.full.Fruitless(f.caller) > 1
+	})
+}
+
+// stalledClient times out at each read of its body.
+type stalledClient struct {
+	*httptest.ResponseRecorder
+	reads    int
+	deadline time.Time
+}
+
+func (c *stalledClient) Read([]byte) (int, error) {
+	c.reads++
+	return 0, os.ErrDeadlineExceeded
+}
+
+func (c *stalledClient) SetReadDeadline(t time.Time) error {
+	c.deadline = t
+	return nil
+}
+
+func TestAFullGatewayWaitsOnlyOnceForABodyThatHasStalled(t *testing.T) {
+	f := newFullGateway(t)
+	rpctest.Eventually(t, "a request that is to be offloaded leaves no wait for its rest", func() bool {
+		client := &stalledClient{ResponseRecorder: httptest.NewRecorder()}
+		r := httptest.NewRequest(http.MethodPost, uploadPack, client)
+		r.ContentLength = 100
+		r.SetBasicAuth("ci", f.Token(auth.Read))
+		f.full.Handler(nil).ServeHTTP(client, r)
+		if !strings.Contains(client.Body.String(), "stalled") || client.reads != 1 {
+			t.Fatalf("after %d waits it was told %q", client.reads, client.Body)
+		}
+		return !client.deadline.After(time.Now())
 	})
 }
 

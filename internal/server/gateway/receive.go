@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"time"
@@ -52,6 +54,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 			x.finishReading()
 			alive.start()
 		}
+	}
+	if x.buffered || !req.HasPack() && x.hasEnded() { // A queue may keep it waiting. A proxy takes a silent node for paused.
+		alive.start()
 	}
 	var resent, resentBytes int64
 	ch.resent = func(objects, bytes int64) { resent, resentBytes = objects, bytes }
@@ -172,7 +177,17 @@ func (x *exchange) tellOnSideband(err error) error {
 	return err
 }
 
-// keepAlive breaks the silence while a large push is checked.
+// hasEnded waits for what follows the commands of a push with no pack, and reports whether that is the end of an HTTP request.
+func (x *exchange) hasEnded() bool {
+	in, ok := x.in.(*bufio.Reader)
+	if !ok || !x.stateless {
+		return false
+	}
+	_, err := in.Peek(1)
+	return errors.Is(err, io.EOF)
+}
+
+// keepAlive breaks the silence from the end of a push's request to its report.
 type keepAlive struct {
 	band *protocol.Sideband
 	out  *output
@@ -184,6 +199,9 @@ type keepAlive struct {
 func (k *keepAlive) start() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.timer != nil {
+		return
+	}
 	k.timer = panics.AfterFunc(keepAliveInterval, func() {
 		k.mu.Lock()
 		defer k.mu.Unlock()

@@ -148,6 +148,8 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 		return
 	}
 	defer backlog.restart("")
+	stopBeating := beat(func() { _, _, _ = conn.SendRequest("keepalive@openssh.com", false, nil) }) // A session finds out if it fails.
+	defer stopBeating()
 
 	ended := make(chan struct{}, maxSessionsPerConnection)
 	for sessions := 0; ; {

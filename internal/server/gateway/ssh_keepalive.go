@@ -2,10 +2,31 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/support/panics"
 )
+
+// sshBeatInterval is the longest that a node is silent on a connection, so that a proxy can tell when it has been paused.
+const sshBeatInterval = 20 * time.Second
+
+// beat calls send at that interval. A call may block until the connection is closed, so stop does not wait for it.
+func beat(send func()) (stop func()) {
+	var stopped atomic.Bool
+	var next func()
+	next = func() {
+		if !stopped.Load() {
+			send()
+			panics.AfterFunc(sshBeatInterval, next)
+		}
+	}
+	first := panics.AfterFunc(sshBeatInterval, next)
+	return func() {
+		stopped.Store(true)
+		first.Stop()
+	}
+}
 
 // An sshKeepAlive puts off a read's deadline for as long as the client answers SSH's keep-alives, up to the life of a pass for Git LFS.
 type sshKeepAlive struct {

@@ -1,10 +1,18 @@
 package gateway
 
 import (
+	"crypto/ed25519"
 	"io"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
 )
 
 func TestAPushOverSSHIsAwaitedWhileItsClientAnswers(t *testing.T) {
@@ -26,6 +34,36 @@ func TestAPushOverSSHIsAwaitedWhileItsClientAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnSSHConnectionIsNeverSilentForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := catalog.NewMemory(cluster.State{})
+		_, private, _ := ed25519.GenerateKey(nil)
+		signer, _ := ssh.NewSignerFromKey(private)
+		record, _ := auth.NewKey(string(ssh.MarshalAuthorizedKey(signer.PublicKey())), "ann", auth.Grant{Access: auth.Admin})
+		if err := registry.PutCredential(t.Context(), record); err != nil {
+			t.Fatal(err)
+		}
+		client, near := net.Pipe()
+		far, served := net.Pipe()
+		for from, to := range map[net.Conn]net.Conn{near: far, far: near} { // Both ends speak first.
+			go func() { io.Copy(to, from); to.Close() }()
+		}
+		go New(Config{Catalog: registry}).NewSSHServer().serveConnection(clients.Enter(served))
+		_, _, requests, err := ssh.NewClientConn(client, "", &ssh.ClientConfig{
+			User: "git", Auth: []ssh.AuthMethod{ssh.PublicKeys(signer)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(), //nolint:gosec
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		last := time.Now()
+		for open := true; open; last = time.Now() { // until the idle connection is closed
+			if _, open = <-requests; time.Since(last) > sshBeatInterval {
+				t.Errorf("the node was silent for %v", time.Since(last))
+			}
+		}
+	})
 }
 
 func TestALongWaitLeavesAPushOverSSHItsWholeAllowance(t *testing.T) {
