@@ -20,6 +20,8 @@ import (
 // stays there until the pack itself goes.
 type Drains struct {
 	refs    refstore.Store
+	db      *refdb.DB
+	disks   Disks
 	catalog cluster.Catalog
 	reports rate.Sometimes
 
@@ -32,15 +34,15 @@ type Drains struct {
 }
 
 // NewDrains returns a Drains that has been asked about no node.
-func NewDrains(refs refstore.Store, catalog cluster.Catalog) *Drains {
+func NewDrains(refs refstore.Store, db *refdb.DB, disks Disks, catalog cluster.Catalog) *Drains {
 	return &Drains{
-		refs: refs, catalog: catalog, reports: rate.Sometimes{Interval: 10 * time.Second},
+		refs: refs, db: db, disks: disks, catalog: catalog, reports: rate.Sometimes{Interval: 10 * time.Second},
 		leaving: map[cluster.NodeID]beginning{},
 	}
 }
 
-// Drained reports whether no line has a pack on a leaving node, and no write under way can give it
-// one. It may be asked often.
+// Drained reports whether no line has a pack on a leaving node, no write under way can give it
+// one, and no reader depends on it. It may be asked often.
 func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	if !node.Roles.Has(cluster.RolePacks) {
 		return true
@@ -70,6 +72,12 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 		var records int
 		records, err = d.requireUnborrowed(ctx, node.ID)
 		d.leaving[node.ID] = beginning{next.epoch, time.Now().Add(pace{}.rest(records, 1))}
+	}
+	if err == nil && !node.Dead {
+		var pins int
+		if pins, err = d.requireUnread(ctx, node.ID); err != nil {
+			d.leaving[node.ID] = beginning{next.epoch, time.Now().Add(pace{}.rest(pins, 1))}
+		}
 	}
 	if err != nil {
 		d.reports.Do(func() { slog.InfoContext(ctx, "a node is still draining", "node", node.Name, "reason", err) })

@@ -33,7 +33,7 @@ func TestARemovalWaitsForAHiddenGapOnlyWhileARefRestsOnIt(t *testing.T) {
 	f.hideWhole(lender.Name)
 
 	f.change(1, func(n *cluster.Node) { n.Leaving = true })
-	drains := NewDrains(f.Refs, f)
+	drains := NewDrains(f.Refs, f.Store.RefDB, f.nodes.Packs, f)
 	drained := func() bool {
 		for id, next := range drains.leaving {
 			drains.leaving[id] = beginning{epoch: next.epoch} // look now

@@ -211,7 +211,7 @@ func TestNodesMayAllLeaveAtOnce(t *testing.T) {
 	for _, n := range f.nodes.Nodes[:3] {
 		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
 	}
-	drains := NewDrains(f.Refs, f)
+	drains := NewDrains(f.Refs, f.Store.RefDB, f.nodes.Packs, f)
 	drained := func() bool {
 		for id, next := range drains.leaving {
 			drains.leaving[id] = beginning{epoch: next.epoch} // look now

@@ -219,7 +219,7 @@ func (n *node) startController(context.Context) error {
 	repairer := names.Repairer{Store: n.objectDB, Pusher: push.New(n.objectDB, push.Config{ScratchDir: n.path(scratchDir)}), Catalog: n.catalog}
 	storage := catalog.Storage{
 		Migrate: n.migrateCluster,
-		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained,
+		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.refDB, n.packNodes, n.catalog).Drained,
 		Fence:       func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
 		RepairNames: repairer.Repair,
 	}

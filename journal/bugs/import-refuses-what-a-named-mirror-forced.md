@@ -10,6 +10,9 @@
 
 **Cost.** One more listing in a named mirror's round that moves a ref, and for each branch that an import would refuse.
 
-**Still open** before format 4, after a restore or a recovery until the mirror next moves a ref, and if the mirror has another writer's token than the import. To take any writer's word would let one have an import undo a stranger's force-push.
+**Later.** That left a mirror with another writer's token than the import. To take any writer's word would let one have an import undo a stranger's force-push, and so would the word of the pusher's
+own credential, whose minted tokens share its name. So a writer's mirror notes each branch that it forces, and its word counts for that branch alone. It could push there as `mirror` anyway.
+
+**Still open** for what was forced before those notes, or before a restore or a recovery, and for a branch that such a mirror deleted and made again.
 
 **Test.** `import-after-a-named-mirror.txtar`.

@@ -5,4 +5,4 @@
 - **Cause.** A reader looked elsewhere only for packs that are large enough to be moved for balance. Drains and repair move all sizes.
 - **Fix.** It also looks after any failure to read a pack that lists a node which is leaving, dead or gone.
 - **Test.** `TestASlowReaderFindsASmallPackWhoseNodeWasDrained`.
-- **Cost.** Such a failure costs a call to every pack node. A pack that compaction replaced before the drain is still not moved, and its reader fails.
+- **Cost.** Such a failure costs a call to every pack node. A pack that compaction has replaced [is not moved](slow-clone-fails-when-compacted-and-drained.md).

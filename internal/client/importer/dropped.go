@@ -17,7 +17,7 @@ func undoing(ctx context.Context, source *Source, target Target, due []protocol.
 		return nil, err
 	}
 	defer history.Close()
-	rejected, movers := Rejections{}, &movers{target: target, known: map[string]bool{}}
+	rejected, movers := Rejections{}, &movers{target: target, known: map[string]namedMirror{}}
 	for _, u := range due {
 		movesABranch := !u.Old.IsZero() && strings.HasPrefix(u.Ref, headsPrefix)
 		if !movesABranch || !history.Reaches(ctx, u.New, u.Old) {
@@ -45,25 +45,25 @@ func undoing(ctx context.Context, source *Source, target Target, due []protocol.
 // movers knows which pushers are imports or mirrors.
 type movers struct {
 	target Target
-	known  map[string]bool
+	known  map[string]namedMirror
 	// err is the first failure to find that out.
 	err error
 }
 
-func (m *movers) has(ctx context.Context, pusher string) bool {
+func (m *movers) has(ctx context.Context, pusher, ref string) bool {
 	if _, isKnown := m.known[pusher]; !isKnown && !IsAMove(pusher) && m.err == nil {
-		m.known[pusher], m.err = m.target.isNamedMirror(ctx, pusher)
+		m.known[pusher], m.err = m.target.namedMirror(ctx, pusher)
 	}
-	return IsAMove(pusher) || m.known[pusher]
+	return IsAMove(pusher) || m.known[pusher].always || m.known[pusher].refs[ref]
 }
 
 // trail reads no log for a branch that one of them moved last.
 func (m *movers) trail(ctx context.Context, ref string) (Trail, error) {
 	record, err := m.target.Record(ctx, ref)
-	if err != nil || m.has(ctx, record.Pusher) {
+	if err != nil || m.has(ctx, record.Pusher, ref) {
 		return Trail{Whole: true}, err
 	}
 	log, err := m.target.Log(ctx, ref)
-	trail := TrailOf(record, log, object.ID{}, func(pusher string) bool { return m.has(ctx, pusher) })
+	trail := TrailOf(record, log, object.ID{}, func(pusher string) bool { return m.has(ctx, pusher, ref) })
 	return trail, cmp.Or(err, m.err)
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -135,30 +137,46 @@ func (r *round) swapAll(
 	return refused, err
 }
 
-// noteName lets imports know the mirror's updates, if it was given a name.
-func (r *round) noteName(ctx context.Context, updates []protocol.Update) error {
+// noteName lets imports know the mirror's updates, if it was given a name. One note tells an import that takes this credential's
+// word. Any other needs one for each branch that is forced, which stays until the branch is deleted.
+func (r *round) noteName(ctx context.Context, updates []protocol.Update, found []*difference) error {
 	if len(updates) == 0 || importer.IsAMove(":"+r.User) {
 		return nil
 	}
-	path, ref := importer.NamedMirror(r.User), updates[0].Ref
+	path := importer.NamedMirror(r.User)
 	notes, _, err := r.readAll(ctx, path)
-	if err != nil || anyIsSure(notes) {
+	if err != nil {
 		return err
 	}
-	swap := api.AgreementSwap{Swap: api.Swap{Old: notes[ref].ID, New: cmp.Or(updates[0].Old, updates[0].New)}, Recovered: r.recovered}
-	if err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, path, ref), swap, &api.Update{}); !isRefusal(err) {
-		return err
+	isForced := map[string]bool{}
+	for _, d := range found {
+		isForced[d.ref] = d.isForced
 	}
-	return nil
-}
-
-func anyIsSure(notes map[string]api.Agreement) bool {
-	for _, note := range notes {
-		if !note.InDoubt {
-			return true
+	var writes []api.Update
+	kept := firstSure(notes)
+	for _, u := range updates {
+		isSure := !notes[u.Ref].ID.IsZero() && !notes[u.Ref].InDoubt
+		switch {
+		case kept == "", isForced[u.Ref] && !isSure:
+			writes, kept = append(writes, api.Update{Ref: u.Ref, New: cmp.Or(u.Old, u.New)}), cmp.Or(kept, u.Ref)
+		case isSure && u.New.IsZero() && u.Ref != kept:
+			writes = append(writes, api.Update{Ref: u.Ref})
 		}
 	}
-	return false
+	_, err = r.swapAll(ctx, path, notes, writes, false)
+	return err
+}
+
+func (m *Mirror) notesForces() bool { return !m.isAdmin && !importer.IsAMove(":"+m.User) }
+
+// firstSure returns the ref of a note that is not in doubt, or "".
+func firstSure(notes map[string]api.Agreement) string {
+	for _, ref := range slices.Sorted(maps.Keys(notes)) {
+		if !notes[ref].InDoubt {
+			return ref
+		}
+	}
+	return ""
 }
 
 func isRefusal(err error) bool {

@@ -54,6 +54,8 @@ type Mirror struct {
 	failed  bool
 	checked time.Time
 	isAdmin bool
+	// grant has the refs that its token may change, or none if that is all.
+	grant []cluster.Pattern
 	// ready is set once the repository has been created, if need be. It is not created again.
 	ready bool
 	// warnedOfListing says that the user has been told that the listing is over its limit.
@@ -159,10 +161,15 @@ func (m *Mirror) useFormat(ctx context.Context, f object.Format) (err error) {
 }
 
 // checkCredential refuses one whose pushes are recorded under its subject, and so cannot bear the mirror's user name.
+// It also refuses one that cannot note what it pushes out.
 func (m *Mirror) checkCredential(ctx context.Context) error {
 	var own api.Credential
 	err := m.Client.Do(ctx, http.MethodGet, "/whoami", nil, &own)
-	m.isAdmin = own.Access == auth.Admin
+	m.isAdmin, m.grant = own.Access == auth.Admin, own.Refs
+	if err == nil && own.Access == auth.Read && len(m.Push) > 0 {
+		return errors.New("--push needs a token that may change the refs which it sends, since the mirror notes here what it has sent; " +
+			"use one from `coppice token create --write`")
+	}
 	if own.Subject == "" {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
 )
@@ -81,6 +82,13 @@ func (r *round) pushOnce(ctx context.Context, updates []protocol.Update) error {
 		return slices.Contains([]string{"", unreported, diverted}, rejected[u.Ref])
 	})
 	return r.agree(ctx, slices.Concat(made, unchanged))
+}
+
+// A mirror notes here what it is sending. Without that, it would later undo the other server's changes of the ref, or its own.
+const outsideGrant = "--push needs a token that may change it here"
+
+func (m *Mirror) mayChange(ref string) bool {
+	return len(m.grant) == 0 || slices.ContainsFunc(m.grant, func(p cluster.Pattern) bool { return p.Match(ref) })
 }
 
 const diverted = "your Git's pushInsteadOf sent it elsewhere, and the other server does not show it"

@@ -84,7 +84,7 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.agreeOnEqual(ctx, found); err != nil {
 		return err
 	}
-	if err := r.noteName(ctx, in); err != nil {
+	if err := r.noteName(ctx, in, found); err != nil {
 		return err
 	}
 	if err := r.bringIn(ctx, in); err != nil {
@@ -167,7 +167,12 @@ func (r *round) sort(found []*difference) (in, out []protocol.Update) {
 		case bringIn:
 			in = append(in, protocol.Update{Ref: d.ref, Old: d.here, New: d.there})
 		case pushOut:
-			out = append(out, protocol.Update{Ref: d.ref, Old: d.there, New: d.here})
+			if r.mayChange(d.ref) {
+				out = append(out, protocol.Update{Ref: d.ref, Old: d.there, New: d.here})
+			} else {
+				r.report.Held = append(r.report.Held, Held{d.ref, outsideGrant})
+				r.report.Behind++
+			}
 		case ignore:
 			r.ignored[d.ref] = d.here
 		case movedHere, deletedThere, importedAhead:

@@ -26,6 +26,8 @@ type difference struct {
 	trail               importer.Trail
 	// unlogged says that it has moved here since its agreement, and that the log does not tell how. It may have dropped anything.
 	unlogged bool
+	// isForced says that the tip there does not descend from the one here. It is set only if the mirror notesForces.
+	isForced bool
 	facts
 }
 
@@ -219,6 +221,9 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	for _, d := range found {
 		d.unfetched = gone[d.ref]
 		isOnBothSides := d.existsHere && d.existsThere
+		if isOnBothSides && isBranch(d.ref) && r.notesForces() {
+			d.isForced = !history.Reaches(ctx, d.there, d.here)
+		}
 		if !isOnBothSides || !isBranch(d.ref) || d.isTheirs() {
 			continue
 		}

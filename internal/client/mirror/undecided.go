@@ -45,7 +45,7 @@ func (r *round) copyOldFiles(ctx context.Context) error {
 		return nil
 	}
 	notes, _, err := r.readAll(ctx, r.oldFilesCopied())
-	if err != nil || anyIsSure(notes) {
+	if err != nil || firstSure(notes) != "" {
 		return err
 	}
 	if !r.old.walked {

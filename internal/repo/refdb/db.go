@@ -47,8 +47,9 @@ type DB struct {
 	// brokenSeals holds, for each repository whose tags this node has lately moved, when it saw that they could be.
 	brokenSeals *otter.Cache[cluster.RepoID, brokenSeal]
 	// watermark is the last one that refused a transaction. What is cached from below it is read again.
-	watermark atomic.Pointer[refstore.Fence]
-	leases    *leaseWriters
+	watermark    atomic.Pointer[refstore.Fence]
+	leases       *leaseWriters
+	anyIsLeaving cluster.Memo[bool]
 }
 
 // New returns a DB over a store.

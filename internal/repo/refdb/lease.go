@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -49,7 +50,7 @@ type Reach struct {
 type LeasedPacks = iter.Seq2[packstore.Name, Reach]
 
 // LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of the
-// readers' grace, or until the grace period changes, and then ranges over packs on another goroutine. The caller must read
+// readers' grace, or until the grace period changes or a node leaves, and then ranges over packs on another goroutine. The caller must read
 // them in the context that it returns.
 func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (reading context.Context, end func()) {
 	grace := db.Grace()
@@ -93,20 +94,44 @@ func (l *lease) hold(ctx context.Context) {
 		})
 	})
 	var slowest time.Duration
-	l.repeat(ctx, func(grace time.Duration) {
+	renew := func(grace time.Duration) {
 		began := time.Now()
 		if err := l.renew(ctx, min(2*grace+4*slowest, maxLeaseTTL)); err != nil {
 			slog.DebugContext(ctx, "a read lease was not renewed, and will be later", "error", err)
 		}
 		slowest = max(slowest, time.Since(began))
-	})
+	}
+	if l.meetsRemoval(ctx) {
+		renew(l.grace)
+	}
+	l.repeat(ctx, renew)
+}
+
+// untilFirst is how long the lease has yet to wait before it is written, as a rule.
+func (l *lease) untilFirst() time.Duration {
+	return cluster.Settings{Grace: l.grace}.ReadGrace()/4 - time.Since(l.began)
+}
+
+// meetsRemoval reports whether a node is leaving before then. Its drain waits only for the readers that it knows of.
+func (l *lease) meetsRemoval(ctx context.Context) bool {
+	anyIsLeaving := func(s *cluster.State) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(s.Nodes)), func(n cluster.Node) bool { return n.Leaving })
+	}
+	for l.untilFirst() > 0 && l.db.Grace() == l.grace {
+		if l.db.anyIsLeaving.Of(l.db.State(), anyIsLeaving) {
+			return true
+		}
+		if !wait.For(ctx, min(l.untilFirst(), time.Second)) {
+			break
+		}
+	}
+	return false
 }
 
 // repeat gives a task the present grace period, four times in each, for as long as the lease may last.
 func (l *lease) repeat(ctx context.Context, task func(grace time.Duration)) {
 	grace := l.grace
-	first := cluster.Settings{Grace: grace}.ReadGrace()/4 - time.Since(l.began)
-	for rest := first; cluster.Rest(ctx, l.db.catalog, grace, rest); rest = min(grace, maxLeaseTTL) / 4 {
+	for rest := l.untilFirst(); cluster.Rest(ctx, l.db.catalog, grace, rest); rest = min(grace, maxLeaseTTL) / 4 {
 		if grace = l.db.Grace(); time.Since(l.began) >= max(maxLeaseGraces*grace, minLeaseSpan) {
 			return
 		}

@@ -139,6 +139,10 @@ func (s *server) listAgreements(ctx context.Context, r request) (Agreements, err
 	if err != nil {
 		return page, err
 	}
+	witness := r.witness()
+	if name := r.query("witness"); name != "" {
+		witness = strconv.Quote(name)
+	}
 	asked := refstore.Range{Kind: refstore.KindAgreement, Repo: r.Repo.ID, Prefix: prefix, After: prefix + r.query("after"), Limit: limit + 1}
 	for note, err := range s.ObjectDB.RefDB.Notes(ctx, asked) {
 		if err != nil {
@@ -150,7 +154,7 @@ func (s *server) listAgreements(ctx context.Context, r request) (Agreements, err
 		}
 		stored := agreementIn(note.Body)
 		ref := strings.TrimPrefix(note.Key.Name, prefix)
-		page.Agreements = append(page.Agreements, Agreement{ref, stored.Tip, stored.isInDoubt(r.witness(), page.Recovered), note.Time})
+		page.Agreements = append(page.Agreements, Agreement{ref, stored.Tip, stored.isInDoubt(witness, page.Recovered), note.Time})
 	}
 	return page, nil
 }

@@ -277,6 +277,7 @@ paths:
       - { name: server, in: path, required: true, schema: { type: string } }
       - { $ref: "#/components/parameters/limit" }
       - { name: after, in: query, schema: { type: string } }
+      - { name: witness, in: query, description: "A credential's name, whose word is to count in place of the caller's", schema: { type: string } }
     get:
       operationId: listAgreements
       summary: For `coppice mirror`, the last tip that each ref had both here and on another server

@@ -101,7 +101,7 @@ func (p *push) readPack(ctx context.Context, own *line.Line) (err error) {
 		}
 	}
 	p.expansionBytes.Store(min(deltaResults, limits.InflatedBytes))
-	return budget.Hold(ctx, planningBytes(received)) // until the request ends
+	return budget.HoldBounded(ctx, planningBytes(received))
 }
 
 // planningBytes is about how much memory it takes to plan and encode a pack, unless its commits are unusual.

@@ -1,6 +1,9 @@
 package admit
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 // Size says whether a request has more memory than the usual one.
 type Size int64
@@ -59,6 +62,16 @@ func (p *Pool) Fits(bytes int64, most int) int {
 	}
 	share := (p.allowance - p.reserve) / int64(Large+1) * int64(Large)
 	return min(max(int(share/bytes), 1), most)
+}
+
+// Most returns how much one credential can Hold while no other has any.
+func (p *Pool) Most(size Size) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.allowance == 0 {
+		return math.MaxInt64
+	}
+	return p.allowance / int64(size+1) * int64(size)
 }
 
 // Take counts some bytes if the credential may have them, and reports whether it may. It may keep them while it waits for a client.

@@ -58,7 +58,10 @@ type resources struct {
 
 func newResources() *resources {
 	return &resources{
-		heldClasses: []memoryClass{newMemoryClass("large_memory", freeBytes, largePermits), newMemoryClass("huge_memory", largeBytes, hugePermits)},
+		heldClasses: []memoryClass{
+			newMemoryClass("large_memory", freeBytes, largePermits), newMemoryClass("huge_memory", largeBytes, hugePermits),
+			newMemoryClass("vast_memory", hugeBytes, 1), // See HoldBounded.
+		},
 		keptClasses: []memoryClass{
 			newKeptClass("large_kept_memory", freeKeptBytes, largeKeptPermits), newKeptClass("huge_kept_memory", largeKeptBytes, hugeKeptPermits),
 		},
@@ -90,7 +93,7 @@ type memoryClass struct {
 }
 
 func newMemoryClass(name string, overBytes int64, count int) memoryClass {
-	return memoryClass{overBytes: overBytes, permits: admit.NewCappedQueue(name, admit.Bulk, count, count/2, maxWaiting)}
+	return memoryClass{overBytes: overBytes, permits: admit.NewCappedQueue(name, admit.Bulk, count, max(count/2, 1), maxWaiting)}
 }
 
 func newKeptClass(name string, overBytes int64, count int) memoryClass {
@@ -135,6 +138,8 @@ type account struct {
 	mu     sync.Mutex
 	bytes  int64
 	leaves []func()
+	// boundedBytes are those of HoldBounded.
+	boundedBytes int64
 	// outOfTurn is set while the request goes without a permit that it needs.
 	outOfTurn bool
 	// inReserve is set while it is one of the node's buffersInReserve.
@@ -148,7 +153,7 @@ func (b *Budget) take(ctx context.Context, a *account, bytes int64) error {
 	if b.ended.Load() {
 		return nil
 	}
-	if a.bytes+bytes > b.MemoryBytes {
+	if a.bytes-a.boundedBytes+bytes > b.MemoryBytes {
 		return spend("memory", fmt.Sprintf("it needs over %d MiB of memory at once", b.MemoryBytes>>20))
 	}
 	defer b.releasePermits(a)
@@ -171,6 +176,19 @@ func (b *Budget) take(ctx context.Context, a *account, bytes int64) error {
 	}
 	a.bytes += bytes
 	return nil
+}
+
+// addBounded takes some bytes out of the limit on an account, or puts them back.
+func (a *account) addBounded(bytes int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.boundedBytes += bytes
+}
+
+func (a *account) size() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.bytes
 }
 
 // goOutOfTurn lets an account do without further permits, and reports whether it may.

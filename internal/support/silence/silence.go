@@ -3,11 +3,14 @@ package silence
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -23,7 +26,7 @@ func Do(client *http.Client, request *http.Request, patience time.Duration) (*ht
 	ctx, cancel := context.WithCancelCause(request.Context())
 	c := &call{ctx: ctx, cancel: cancel}
 	go c.watch(patience)
-	request = request.WithContext(ctx)
+	request = request.WithContext(c.traced(ctx))
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = upload{request.Body, c}
 	}
@@ -43,6 +46,33 @@ type call struct {
 	// own counts the directions in which it is the caller who is waited for. moved is set when such a wait ends.
 	own   atomic.Int32
 	moved atomic.Bool
+	// socket is that of the call's connection, whose kernel held unsent bytes at the last check.
+	socket atomic.Pointer[syscall.RawConn]
+	unsent int
+}
+
+// traced has a request tell the call of its socket.
+func (c *call) traced(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if secure, ok := got.Conn.(*tls.Conn); ok {
+			got.Conn = secure.NetConn()
+		}
+		if conn, ok := got.Conn.(syscall.Conn); ok {
+			if socket, err := conn.SyscallConn(); err == nil {
+				c.socket.Store(&socket)
+			}
+		}
+	}})
+}
+
+// hasMoved reports whether there has been a sign of life since it was last called. The kernel may hold megabytes of an upload,
+// so one sign is that it holds less.
+func (c *call) hasMoved() bool {
+	before := c.unsent
+	if socket := c.socket.Load(); socket != nil {
+		_ = (*socket).Control(func(fd uintptr) { c.unsent, _ = unsentBytes(int(fd)) }) // If it is closed, the call fails by itself.
+	}
+	return c.own.Load() > 0 || c.moved.Swap(false) || c.unsent < before
 }
 
 func (c *call) beginOwnTime() { c.own.Add(1) }
@@ -60,7 +90,7 @@ func (c *call) watch(patience time.Duration) {
 		case <-time.After(patience / checks):
 		}
 		silent++
-		if c.own.Load() > 0 || c.moved.Swap(false) {
+		if c.hasMoved() {
 			silent = 0
 		}
 	}

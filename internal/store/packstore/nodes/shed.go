@@ -99,13 +99,14 @@ func (c *Client) readChunk(
 ) (checksummed []byte, blocks [][]byte, err error) {
 	state, moves := c.catalog.State(), at.OnShard() || Movable(at)
 	at = at.Resolve(state)
-	drained := slices.ContainsFunc(at.Nodes, func(id cluster.NodeID) bool { return !state.Nodes[id].Works(cluster.RolePacks) })
+	isGoing := func(id cluster.NodeID) bool { return !state.Nodes[id].Works(cluster.RolePacks) }
+	drained := slices.ContainsFunc(at.Nodes, isGoing)
 	if !drained && !moves {
 		return c.readListed(ctx, timing, at, first, count)
 	}
 	found, _ := c.moved.GetIfPresent(at.Name)
 	checksummed, blocks, err = c.readListed(ctx, timing, at.With(found), first, count)
-	mayHaveMoved := drained || errors.Is(err, packstore.ErrGone) || packstore.NoCopy(err)
+	mayHaveMoved := drained || slices.ContainsFunc(found, isGoing) || errors.Is(err, packstore.ErrGone) || packstore.NoCopy(err)
 	if err == nil || !mayHaveMoved {
 		return checksummed, blocks, err
 	}
@@ -116,11 +117,17 @@ func (c *Client) readChunk(
 	return c.readListed(ctx, timing, at.With(found), first, count)
 }
 
-// findMoved returns the nodes that have a sound copy of a pack, and that at does not list.
+// findMoved returns the nodes that have a sound copy of a pack, and that at does not list. One that is leaving may have the last
+// copy of a pack that compaction has replaced.
 func (c *Client) findMoved(ctx context.Context, at packstore.Location) (found []cluster.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
-	others := slices.DeleteFunc(ids(c.catalog.State().PackNodes()), func(id cluster.NodeID) bool { return slices.Contains(at.Nodes, id) })
+	var others []cluster.NodeID
+	for id, n := range c.catalog.State().Nodes {
+		if n.Roles.Has(cluster.RolePacks) && !n.Dead && !slices.Contains(at.Nodes, id) {
+			others = append(others, id)
+		}
+	}
 	stat := func(ctx context.Context, n cluster.Node) ([]Copy, error) { return c.Stat(ctx, n.ID, at.Name) }
 	for id, copies := range askEach(ctx, c, others, stat) {
 		if len(copies) > 0 && !copies[0].Damaged {

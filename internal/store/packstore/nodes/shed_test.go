@@ -78,3 +78,18 @@ func TestASlowReaderFindsASmallPackWhoseNodeWasDrained(t *testing.T) {
 	c.Update(func(s *cluster.State) { delete(s.Nodes, 1) })
 	storetest.Expect(t, c.Packs, old, data)
 }
+
+func TestASlowReaderFindsAPackThatOnlyALeavingNodeHas(t *testing.T) {
+	c, data := nodestest.Start(t, nodestest.Config{Zones: "a", Replicas: 1}), storetest.Random(100)
+	old := storetest.Put(t, c.Packs, data)
+	c.Add("b")
+	if err := c.Packs.CopyTo(t.Context(), 2, old); err != nil {
+		t.Fatal(err)
+	}
+	c.Update(func(s *cluster.State) {
+		leaving := s.Nodes[2]
+		leaving.Leaving = true
+		s.Nodes = map[cluster.NodeID]cluster.Node{2: leaving}
+	})
+	storetest.Expect(t, c.Packs, old, data)
+}
