@@ -73,12 +73,12 @@ func TestRemoteArchivesAreThoseOfStockGit(t *testing.T) {
 		same(t, form, list(got), list(git.Pipe(nil, append([]string{"archive", "--remote", stock}, strings.Fields(form)...)...)))
 	}
 
-	git.Write("version", []byte("$Format:%(trailers)$"))
+	git.Write("version", []byte("$Format:%(trailers:only)$"))
 	git.Run("add", "version")
 	commitWithAttributes(git, "version export-subst\ndocs.md working-tree-encoding=unheard-of\n")
 	git.Run("push", url, "main")
 	for form, words := range map[string]string{
-		"main version": "%(trailers)", "main docs.md": "unheard-of", "main *.c": "no path", "main ../docs": "outside", "main:docs.md": "no folder", "-9 main": "no level",
+		"main version": "%(trailers:only)", "main docs.md": "unheard-of", "main *.c": "no path", "main ../docs": "outside", "main:docs.md": "no folder", "-9 main": "no level",
 		"--add-file=docs.md main": "add-file", "--mtime=20200101 main docs": "give a time",
 	} {
 		_, err := git.Try(nil, append([]string{"archive", "--remote", url}, strings.Fields(form)...)...)
@@ -159,9 +159,36 @@ func TestARemoteArchiveNamesItsCommitAsStockGitDoes(t *testing.T) {
 
 func TestARemoteArchiveFillsInTheRarerPlaceholders(t *testing.T) {
 	recent.Use(t)
-	knownbug.Expect(t, "remote-archive-differs-from-git", `export-subst with "%N", which is not served`)
+	c, git, random := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t), rand.New(rand.NewPCG(7, 8))
+	git.Write("version", []byte("$Format:%N|%(trailers)|%f|%S|%m$"))
+	git.Write(".gitattributes", []byte("* export-subst\n"))
+	git.Commit()
+	lines := []string{
+		"\n", "\n", "\n", " \n", "Fix a..b, é (x).\n", "-- text\n", "Key: a\n", "Key-2 : b\n", "Signed-off-by: A\n", " more\n", "\tfile\n", "# note\n", "Conflicts:\n",
+		"(cherry picked from commit a)\n", "# ------------------------ >8 ------------------------\n",
+	}
+	const commits = 60
+	script := []byte("reset refs/heads/many\nfrom refs/heads/main\n")
+	for range commits {
+		message := []string{"", "Subject\n\n", "Subject\n\n"}[random.IntN(3)]
+		for range random.IntN(6) {
+			message += lines[random.IntN(len(lines))]
+		}
+		script = fmt.Appendf(script, "commit refs/heads/many\ncommitter C <c> 1700000000 +0000\ndata %d\n%s\n", len(message), message)
+	}
+	git.Pipe(script, "fast-import", "--quiet")
+	url := c.GitURL(0, "u", devcluster.Repo)
+	git.Run("push", url, "refs/*:refs/*")
+	for _, commit := range strings.Fields(git.Run("rev-list", "many")) {
+		same(t, commit, listTar(git.Pipe(nil, "archive", "--remote", url, commit)), listTar(git.Pipe(nil, "archive", commit)))
+	}
+}
+
+func TestARemoteArchiveLaysOutItsPlaceholders(t *testing.T) {
+	recent.Use(t)
+	knownbug.Expect(t, "remote-archive-differs-from-git", `export-subst with "%<", which is not served`)
 	c, git := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t)
-	git.Write("version", []byte("$Format:%N|%(trailers)$"))
+	git.Write("version", []byte("$Format:%<(20)%s|%(trailers:only)$"))
 	git.Write(".gitattributes", []byte("* export-subst\n"))
 	git.Commit()
 	url := c.GitURL(0, "u", devcluster.Repo)

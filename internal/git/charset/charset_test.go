@@ -29,7 +29,7 @@ func TestWhatIconvReadsIsWrittenAsItWritesOrRefused(t *testing.T) {
 	}
 	for name, mayRefuse := range map[string]int{
 		"SHIFT-JIS": 0, "MS_KANJI": 0, "CP932": 0, "EUC-JP": 0, "EUC-KR": 0, "CP949": 0, "GB2312": 0, "GBK": 0, "KOI8-U": 0, "KOI8-R": 0, "MACINTOSH": 0,
-		"ISO-8859-1": 0, "ISO-8859-2": 0, "CP1252": 0, "CP1258": 6, "TIS-620": 0, "ISO-2022-JP": 2, "CP1255": 34, "BIG5": 410, "BIG5-HKSCS": 26, "GB18030": 6420,
+		"ISO-8859-1": 0, "ISO-8859-2": 0, "CP1252": 0, "CP1258": 0, "TIS-620": 0, "ISO-2022-JP": 2, "CP1255": 0, "BIG5": 0, "BIG5-HKSCS": 0, "GB18030": 6400,
 		"CP874": 0,
 	} {
 		encoded, encode, refused, wrong := iconv("UTF-8", name, all), Encoder(name), 0, ""
@@ -48,8 +48,16 @@ func TestWhatIconvReadsIsWrittenAsItWritesOrRefused(t *testing.T) {
 }
 
 func TestRareCharactersAreWritten(t *testing.T) {
-	knownbug.Expect(t, "remote-archive-differs-from-git", "is refused")
 	for name, text := range map[string]string{"BIG5": "\uf6b1", "GB18030": "\u1e3f", "CP1255": "\ufb2a"} {
+		if _, ok := Encoder(name)([]byte(text)); !ok {
+			t.Errorf("%+q is refused in %s", text, name)
+		}
+	}
+}
+
+func TestPrivateCharactersAndTheYenAreWritten(t *testing.T) {
+	knownbug.Expect(t, "remote-archive-differs-from-git", "is refused")
+	for name, text := range map[string]string{"GB18030": "\ue000", "ISO-2022-JP": "\u00a5"} {
 		if _, ok := Encoder(name)([]byte(text)); !ok {
 			t.Errorf("%+q is refused in %s", text, name)
 		}

@@ -2,6 +2,7 @@ package charset
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -104,12 +105,11 @@ func newTable(e encoding.Encoding) *table {
 		t.twins = "\u2015\u2014\u30fb\u00b7"
 		t.omit("\u00b7\u2014\u20ac", append(outsideEUC(), 0xa2a1, 0xa2aa, 0xa6d9, 0xa6fe, 0xa8bb, 0xa8c0)...)
 	case simplifiedchinese.GB18030:
-		const moved = "\u1e3f\u9fb4\u9fb5\u9fb6\u9fb7\u9fb8\u9fb9\u9fba\u9fbb\ufe10\ufe11\ufe12\ufe13\ufe14\ufe15\ufe16\ufe17\ufe18\ufe19" +
-			"\U00020087\U00020089\U000200cc\U000215d7\U0002298f\U000241fe"
+		t.addCodes("\u1e3f\u9fb4\u9fb5\u9fb6\u9fb7\u9fb8\u9fb9\u9fba\u9fbb", "a8bc fe59 fe61 fe66 fe67 fe6d fe7e fe90 fea0")
+		t.addCodes("\ufe10\ufe11\ufe12\ufe13\ufe14\ufe15\ufe16\ufe17\ufe18\ufe19", "a6d9 a6db a6da a6dc a6dd a6de a6df a6ec a6ed a6f3")
+		const moved = "\U00020087\U00020089\U000200cc\U000215d7\U0002298f\U000241fe" // The standard's editions differ on these, and on private ones.
 		t.doubts = func(r rune) bool { return unicode.Is(unicode.Co, r) || strings.ContainsRune(moved, r) }
 	case hkscs:
-		const twice = "\u5605\u5ed0\u5ef4\u5f0c\u60a4\u65e0\u7250\u732a\u7468\u7676\u8503\u880f\u96b6\u9f17\uff0f\uff3c"
-		t.doubts = func(r rune) bool { return strings.ContainsRune(twice, r) }
 		t.omit("\u00af\u02cd\u2027\u2215\u2295\u2299\u2574\ufe51\ufe68\uff5e\uffe0\uffe1\uffe3\uffe5", 0xa3c0, 0xa3fe)
 		fallthrough
 	case traditionalchinese.Big5:
@@ -118,6 +118,12 @@ func newTable(e encoding.Encoding) *table {
 		if e != hkscs {
 			t.prefer("", 0xa240, 0xa2fe, func(lead byte) bool { return lead == 0xf9 })
 			t.omit("", 0x8140, 0xa0fe, 0xa3c0, 0xa3e0, 0xc6a1, 0xc8fe, 0xf9fe, 0xfefe)
+			t.addCodes("\u0080\u2593", "80 f9fe")
+			t.addBig5Private()
+		} else {
+			t.addCodes("\u0080\u00a2\u00a3\u00a5\u2022\u203e\u223c\u2609\u2641\uff0f\uff3c\uff64", "80 a246 a247 a244 a145 a1c2 a1e3 a1f3 a1f2 a241 a242 a14e")
+			t.addCodes("\u5605\u5ed0\u5f0c\u60a4\u7250\u732a\u7468\u8503\u880f\u96b6\u9f17", "9def 9dfb 9361 a0dc 9455 9975 947a 9242 8fb6 90c4 91be")
+			t.addCodes("\u5ef4\u65e0\u7676", "fbfd fcd3 fec1")
 		}
 	case charmap.KOI8U:
 		t.twins = "\u255d\u045e\u256c\u040e"
@@ -131,10 +137,16 @@ func newTable(e encoding.Encoding) *table {
 		t.omit("", 0x80, 0xa0)
 	case charmap.Windows1255:
 		t.omit("\u05ba")
+		for r := '\ufb1d'; r <= '\ufb4e'; r++ { // A letter with points is written in its parts.
+			if code, err := t.NewEncoder().Bytes(norm.NFD.Bytes([]byte(string(r)))); err == nil {
+				t.codes[r] = code
+			}
+		}
 		t.isPartial = true
 	case charmap.Windows1258:
 		t.isPartial = true
 		t.addAccented(charmap.Windows1258, "\xcc\xd2\xde\xec\xf2")
+		t.addCodes("\u1e4c\u1e4d\u1e4e\u1e4f\u1e78\u1e79", "d3de f3de d6de f6de dade fade")
 	}
 	if strings.HasPrefix(fmt.Sprint(e), "ISO 8859") {
 		t.addControls()
@@ -146,6 +158,26 @@ func newTable(e encoding.Encoding) *table {
 func (t *table) addAliases(pairs string) {
 	for pair := range slices.Chunk([]rune(pairs), 2) {
 		t.codes[pair[0]], _ = t.NewEncoder().Bytes([]byte(string(pair[1]))) // The web has the second.
+	}
+}
+
+// addCodes takes some characters, and iconv's bytes for each, in hexadecimal.
+func (t *table) addCodes(characters, codes string) {
+	for i, code := range strings.Fields(codes) {
+		r := []rune(characters)[i]
+		t.codes[r], _ = hex.DecodeString(code) // They are constants.
+		delete(t.lacks, r)
+	}
+}
+
+// addBig5Private adds the codes that are for users to define.
+func (t *table) addBig5Private() {
+	r := '\uf6b1'
+	for code := 0xc6a1; code <= 0xc8fe; code++ {
+		if last := byte(code); 0x40 <= last && last <= 0x7e || 0xa1 <= last && last <= 0xfe {
+			t.codes[r] = []byte{byte(code >> 8), last}
+			r++
+		}
 	}
 }
 

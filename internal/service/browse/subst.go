@@ -93,6 +93,14 @@ func (s *substituter) value(ctx context.Context, piece string) (value string, kn
 		}
 		s.hasDescribed = true
 		return s.nameByTag(ctx, options)
+	case "%f":
+		s.values[piece] = fileTitle(s.values["%B"])
+		return s.values[piece], true, nil
+	case "%(trailers":
+		if options == "" {
+			s.values[piece] = trailerBlock(s.values["%B"])
+		}
+		return s.values[piece], options == "", nil
 	case "%d", "%D":
 		refs, err := s.decorate(ctx)
 		s.values["%D"], s.values["%d"] = refs, ""
@@ -134,7 +142,8 @@ func (s *substituter) describe(ctx context.Context) error {
 	if err := budget.Keep(ctx, 2*len(d.text)); err != nil {
 		return err
 	}
-	s.values = map[string]string{"%%": "%", "%n": "\n", "%B": d.text}
+	// An archive has no notes and no source, so Git leaves those placeholders as they are.
+	s.values = map[string]string{"%%": "%", "%n": "\n", "%B": d.text, "%N": "%N", "%S": "%S", "%m": ">"}
 	s.values["%s"], s.values["%b"] = splitMessage(d.text)
 	s.addPerson("%a", d.Author, d.authorZone)
 	s.addPerson("%c", d.Committer, d.committerZone)
