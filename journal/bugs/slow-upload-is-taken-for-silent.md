@@ -1,4 +1,4 @@
-# A slow upload was taken for a silent one
+# A slow upload is taken for a silent one
 
 **Found by** a model that read the code.
 
@@ -7,6 +7,9 @@ so it would take a link of some tens of KiB/s. The restore then sends what the c
 
 **Cause.** The client sees bytes go into its kernel's buffer, and not out of it.
 
-**Fix.** A fall in the socket's count of unsent bytes is a sign of life, on Linux and macOS. What a proxy has taken and not passed on is still unseen.
+**Fix, in part.** A fall in the socket's count of unsent bytes is a sign of life, on Linux and macOS.
 
-**Test.** `TestBytesThatLeaveTheKernelAreASignOfLife`.
+**Still open.** That did not mend the first case, whose relay's kernel acknowledges all 2 MiB within 8 s, and passes them on over two minutes. It needs signs of life from the node, and nginx 1.22 is not known to pass on a status of 102.
+To wait longer after each upload would make every paused node behind a balancer cost minutes more.
+
+**Test.** `TestBytesThatLeaveTheKernelAreASignOfLife`, and [a script](../../test/bugs/slow-upload-is-taken-for-silent.sh) for the rest.

@@ -25,7 +25,11 @@ type checker struct {
 	source objectdb.Scope
 	// known holds the objects met so far, whether they were there or have been added.
 	known map[object.ID]fact
-	added []*addition
+	// added has those of the present root, of which so many are copied.
+	added  []pending
+	copied int
+	// chargedBytes is the memory that has been held for all those.
+	chargedBytes int
 	// reused says that the present root has, at a new path, an object that it does not add.
 	reused bool
 	// lookups counts those for objects that were sent, until known has them all.
@@ -63,15 +67,23 @@ type addition struct {
 	// previous is the parents' versions of it, which are the best bases for a delta.
 	previous []object.ID
 	origin
-	started bool
 }
 
-// checkConnectivity returns the objects that a root adds, itself first.
-func (ch *checker) checkConnectivity(ctx context.Context, root *node) (_ []*addition, err error) {
+// pending is an addition that waits for its turn, as millions may. It has no origin if it was sent, since the pack knows that.
+type pending struct {
+	id       object.ID
+	previous []object.ID
+	from     *origin
+	started  bool
+}
+
+// checkConnectivity fills added with the objects that a root adds, itself first.
+func (ch *checker) checkConnectivity(ctx context.Context, root *node) (err error) {
 	if ch.needed, err = ch.open.Within(ctx, root.Needs); err != nil {
-		return nil, err
+		return err
 	}
-	ch.added, ch.source = ch.added[:0], nil
+	clear(ch.added)
+	ch.added, ch.copied, ch.source = ch.added[:0], 0, nil
 	if root.on != nil && !root.on.Shared() {
 		ch.source = objectdb.Scope{root.on.Whole()}
 	}
@@ -86,7 +98,7 @@ func (ch *checker) checkConnectivity(ctx context.Context, root *node) (_ []*addi
 	case object.TypeTree, object.TypeBlob:
 		err = ch.object(ctx, root.ID, root.Type, nil, place{})
 	}
-	return ch.added, err
+	return err
 }
 
 func (ch *checker) commit(ctx context.Context, root *node) error {
@@ -120,6 +132,9 @@ func (ch *checker) object(ctx context.Context, id object.ID, t object.Type, prev
 	if slices.Contains(previous, id) {
 		return nil
 	}
+	if err := ch.chargeObjects(ctx); err != nil {
+		return err
+	}
 	within, err := ch.scopeOf(ctx, id)
 	if err != nil {
 		return err
@@ -139,7 +154,7 @@ func (ch *checker) object(ctx context.Context, id object.ID, t object.Type, prev
 	if err != nil || t != object.TypeTree {
 		return err
 	}
-	return ch.entries(ctx, a, at)
+	return ch.entries(ctx, &a, at)
 }
 
 // scopeOf returns where an object is looked for before it is added. One that was sent, or that comes with
@@ -249,29 +264,32 @@ func (ch *checker) addRoot(ctx context.Context, root *node) error {
 	if err != nil {
 		return err
 	}
-	return ch.check(ctx, a, data)
+	return ch.check(ctx, &a, data)
 }
 
 // add notes an object for writing.
-func (ch *checker) add(ctx context.Context, id object.ID, t object.Type, previous []object.ID) (*addition, error) {
+func (ch *checker) add(ctx context.Context, id object.ID, t object.Type, previous []object.ID) (addition, error) {
 	from, err := ch.locate(ctx, id)
 	if err != nil {
-		return nil, err
+		return addition{}, err
 	}
 	if err := expectType(id, from.t, t); err != nil {
-		return nil, err
+		return addition{}, err
 	}
 	if err := ch.charge(ctx, object.MaxIDBytes*(cap(previous)-usualParents)); err != nil {
-		return nil, err
+		return addition{}, err
 	}
-	a := &addition{id: id, previous: previous, origin: from}
+	p := pending{id: id, previous: previous}
+	if !from.sent {
+		p.from, ch.copied = new(from), ch.copied+1
+	}
 	if from.sent && ch.fresh {
 		ch.push.unneeded.Add(-1)
 		ch.push.unneededBytes.Add(-from.entryBytes)
 	}
-	ch.added = append(ch.added, a)
+	ch.added = append(ch.added, p)
 	ch.known[id] = fact{t: t, pending: uint32(len(ch.added))}
-	return a, nil
+	return addition{id, previous, from}, nil
 }
 
 func expectType(id object.ID, got, want object.Type) error {

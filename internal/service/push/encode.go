@@ -53,7 +53,8 @@ type origin struct {
 	base object.ID
 	// The entry has entryBytes, and inflates to an object or a delta of inflatedBytes.
 	entryBytes, inflatedBytes int64
-	copyTo                    func(context.Context, io.Writer) error
+	// copyTo writes the entry, unless that was sent.
+	copyTo func(context.Context, io.Writer) error
 }
 
 // wasteful reports whether the entry is longer than any sensible encoder makes one. A zlib stream may hold any number of
@@ -70,8 +71,7 @@ func (o origin) wasteful() bool {
 func (s *stored) locate(ctx context.Context, id object.ID) (origin, error) {
 	in := s.push.incoming
 	if e, ok := in.find(id); ok {
-		copyTo := func(_ context.Context, w io.Writer) error { return in.pack.WriteEntry(w, e) }
-		return origin{e.Type, e.Size, true, e.Base, in.pack.StoredBytes(e), in.pack.Header(e).Size, copyTo}, nil
+		return origin{e.Type, e.Size, true, e.Base, in.pack.StoredBytes(e), in.pack.Header(e).Size, nil}, nil
 	}
 	if isEmptyTree(id) {
 		return emptyTree(), nil
@@ -117,17 +117,17 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]object
 	nextDeltas, stop := pl.prefetch(ctx)
 	defer stop()
 	defer en.dropSplit(ctx)
+	defer func() { budget.ReleaseBounded(ctx, en.chargedBytes) }()
 	for _, root := range pl.roots {
 		en.at, en.deltas = root.Position, nextDeltas()
-		added, err := en.checkConnectivity(ctx, root)
-		if err != nil {
+		if err := en.checkConnectivity(ctx, root); err != nil {
 			return nil, err
 		}
 		note := root.Root
 		note.Complete = root.Type == object.TypeCommit && !en.reused
 		en.out.StartRoot(note)
-		for _, a := range added {
-			if err := en.write(ctx, a, 0); err != nil {
+		for i := range en.added {
+			if err := en.write(ctx, &en.added[i], 0); err != nil {
 				return nil, err
 			}
 		}
@@ -138,11 +138,17 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]object
 
 // write adds an object to the pack, unless it has been. Waiting counts the deltas that are being
 // held back until it is.
-func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
-	if a.started {
+func (en *encoder) write(ctx context.Context, p *pending, waiting int) error {
+	if p.started {
 		return nil
 	}
-	a.started = true
+	p.started = true
+	a := &addition{id: p.id, previous: p.previous}
+	if p.from != nil {
+		a.origin = *p.from
+	} else {
+		a.origin, _ = en.locate(ctx, p.id) // It is in the pack.
+	}
 	depth, usable, err := en.depthAsIs(ctx, a, waiting)
 	if err != nil {
 		return err
@@ -183,7 +189,11 @@ func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
 	if err := en.push.chargeWrite(ctx, bytes); err != nil {
 		return err
 	}
-	if entry == nil {
+	switch in := en.push.incoming; {
+	case entry == nil && a.sent:
+		e, _ := in.find(a.id)
+		return in.pack.WriteEntry(en.out, e)
+	case entry == nil:
 		return a.copyTo(ctx, en.out)
 	}
 	_, err := en.out.Write(entry)
@@ -236,8 +246,8 @@ func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uin
 	}
 	f := en.known[a.base]
 	mayGoFirst := f.pending > 0 && waiting < int(pack.MaxDepth)
-	if mayGoFirst && a != en.added[0] {
-		if err := en.write(ctx, en.added[f.pending-1], waiting+1); err != nil {
+	if mayGoFirst && a.id != en.added[0].id {
+		if err := en.write(ctx, &en.added[f.pending-1], waiting+1); err != nil {
 			return 0, false, err
 		}
 	}

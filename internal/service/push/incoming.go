@@ -106,12 +106,11 @@ func (p *push) readPack(ctx context.Context, own *line.Line) (err error) {
 
 // planningBytes is about how much memory it takes to plan and encode a pack, unless its commits are unusual.
 func planningBytes(sent *packfile.Received) (bytes int) {
-	const otherBytes = 120
 	for e := range sent.All() {
 		if e.Type == object.TypeCommit || e.Type == object.TypeTag {
 			bytes += nodeBytes
 		} else {
-			bytes += otherBytes
+			bytes += objectBytes
 		}
 	}
 	return bytes

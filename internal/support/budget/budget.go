@@ -260,15 +260,16 @@ func Hold[N int | int64](ctx context.Context, bytes N) error {
 	return b.take(ctx, &b.held, int64(bytes))
 }
 
-// HoldBounded is Hold, until the request ends, for memory that a stated limit of its own bounds, as that on objects does the plan of
-// a push. It does not count against the budget. So one request of a node at a time may pass that, if the node is large enough.
+// HoldBounded is Hold for memory that goes by a count of real objects, as the plan of a push does, and that a few bytes cannot
+// multiply. It does not count against the budget. So one request of a node at a time may pass that, if the node is large enough.
 func HoldBounded[N int | int64](ctx context.Context, bytes N) error {
 	b := from(ctx)
 	if b == nil || b.MemoryBytes != hugeBytes {
 		return Hold(ctx, bytes)
 	}
-	needed := b.held.size() + b.kept.size() + b.counted.size() + int64(bytes)
-	if most := Memory.Most(admit.Passing); int64(bytes) > hugeBytes && needed > most {
+	held := b.held.size() + int64(bytes)
+	needed := held + b.kept.size() + b.counted.size()
+	if most := Memory.Most(admit.Passing); held > hugeBytes && needed > most {
 		return spend("memory", fmt.Sprintf("it needs over %d MiB of memory at once, which is all that this node can give", most>>20))
 	}
 	b.held.addBounded(int64(bytes))
@@ -277,6 +278,16 @@ func HoldBounded[N int | int64](ctx context.Context, bytes N) error {
 		b.held.addBounded(-int64(bytes))
 	}
 	return err
+}
+
+// ReleaseBounded undoes a HoldBounded.
+func ReleaseBounded[N int | int64](ctx context.Context, bytes N) {
+	if b := from(ctx); b != nil && bytes > 0 {
+		b.give(&b.held, int64(bytes))
+		if b.MemoryBytes == hugeBytes {
+			b.held.addBounded(-int64(bytes))
+		}
+	}
 }
 
 // Release undoes a Hold.
