@@ -89,6 +89,7 @@ type withLeaver struct {
 
 func (c *withLeaver) State() *cluster.State {
 	state := c.Catalog.State()
+	state.Grace = time.Hour
 	state.Nodes[2] = cluster.Node{ID: 2, Leaving: c.isLeaving.Load()}
 	return state
 }

@@ -41,3 +41,27 @@ func TestOneRequestAtATimeMayPassItsBudgetByWhatIsBoundedOtherwise(t *testing.T)
 		}
 	})
 }
+
+func TestOfHugeRequestsThatWaitForEachOtherOneFinishes(t *testing.T) {
+	onNode(t, func(t *testing.T) {
+		Memory.Allow(1200 << 20)
+		defer Memory.Allow(0)
+		var finished atomic.Int64
+		var all sync.WaitGroup
+		for _, credential := range []string{"ann", "bob"} {
+			all.Go(func() {
+				ctx, b := start(t.Context(), credential, Push)
+				defer b.End()
+				err := Keep(ctx, 420<<20)
+				time.Sleep(time.Second)
+				if errors.Join(err, HoldBounded(ctx, 440<<20)) == nil {
+					finished.Add(1)
+				}
+				time.Sleep(time.Second)
+			})
+		}
+		if all.Wait(); finished.Load() == 0 {
+			t.Error("all were refused, though each fits alone")
+		}
+	})
+}

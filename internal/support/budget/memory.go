@@ -54,6 +54,8 @@ type resources struct {
 	outOfTurn sync.Map
 	// buffersInReserve is how many requests Count memory of the reserve.
 	buffersInReserve atomic.Int32
+	// gaveUp counts the huge requests that have timed out.
+	gaveUp atomic.Int64
 }
 
 func newResources() *resources {
@@ -73,7 +75,8 @@ func newResources() *resources {
 var Memory admit.Pool
 
 // Requests that wait for Memory may have some already, and so may be waiting for each other. Then the first to time out frees the rest.
-const drawTimeout, drawInterval = 20 * time.Second, 50 * time.Millisecond
+// It takes a while to end, so a huge request that has seen another give up waits afresh, up to maxFreshWaits times.
+const drawTimeout, drawInterval, maxFreshWaits = 20 * time.Second, 50 * time.Millisecond, 3
 
 // SizeOf returns the size of a request that has so much memory.
 func SizeOf(bytes int64) admit.Size {
@@ -225,7 +228,11 @@ func (b *Budget) sizeOf(a *account, bytes int64) admit.Size {
 
 // draw waits until the node has so many more bytes for the request's credential.
 func (b *Budget) draw(ctx context.Context, a *account, bytes int64) error {
+	isHuge, gaveUp, fresh := a.bytes+bytes > largeBytes, node.gaveUp.Load(), 0
 	for waited := time.Duration(0); !b.tryDraw(a, bytes); waited += drawInterval {
+		if waited >= drawTimeout && isHuge && !node.gaveUp.CompareAndSwap(gaveUp, gaveUp+1) && fresh < maxFreshWaits {
+			waited, gaveUp, fresh = 0, node.gaveUp.Load(), fresh+1
+		}
 		if a.outOfTurn || waited >= drawTimeout {
 			return admit.ErrOverloaded
 		}
