@@ -17,6 +17,9 @@ type Traced struct {
 	Names map[object.ID]string
 	// arrived has the commits that have come for the first time, or have passed to another change.
 	arrived map[object.ID]*past
+	// named has the versions of the notes that gave a commit a name, and splits what the changes have taken from others.
+	named  map[object.ID]refstore.Version
+	splits []split
 	// queuers are those that the repository has yet to be told of.
 	queuers map[object.ID][]Pusher
 }
@@ -45,6 +48,7 @@ func (q *Queue) Trace(ctx context.Context, repo *cluster.Repo, changes ...*Chang
 		return Traced{}, err
 	}
 	traced := Traced{Names: map[object.ID]string{}, arrived: map[object.ID]*past{}, queuers: map[object.ID][]Pusher{}}
+	traced.named = namedIn(pasts)
 	for _, c := range changes {
 		each := map[object.ID][]Pusher{}
 		for _, id := range c.Commits {
@@ -87,23 +91,6 @@ func (t *Traced) follow(c *Change, id object.ID, p *past, queuers []Pusher) []Pu
 		return union(pushers, c.tipPushers())
 	}
 	return pushers
-}
-
-// splitOff gives a change whose tip is a part of another the parts beneath that, which stay its own when the tip is amended.
-func (t *Traced) splitOff(c *Change, pasts map[object.ID]*past) {
-	tip := pasts[c.Commit]
-	if tip == nil { // The branch has it already.
-		return
-	}
-	from := tip.first
-	if from == nil || from.Name == "" || from.Name == c.nameKey() {
-		return
-	}
-	for _, id := range c.Commits {
-		if p := pasts[id]; id != c.Commit && p.first != nil && p.first.Name == from.Name {
-			p.first.Name, t.arrived[id] = c.nameKey(), p
-		}
-	}
 }
 
 func (c *Change) nameKey() string {

@@ -21,11 +21,14 @@ func (t *tending) catchUp(ctx context.Context, changes []*checks.Change) error {
 	waiting := only(changes, func(c *checks.Change) bool { return c.Stage == checks.Waiting })
 	untraced := only(waiting, func(c *checks.Change) bool { return !c.IsTraced() })
 	untraced = untraced[:min(len(untraced), caughtUpPerRound)]
+	var redirected []*checks.Change
 	if len(untraced) > 0 {
 		if traced, err := t.queue.Trace(ctx, t.repo, untraced...); err != nil {
 			t.putOff, untraced = errors.Join(t.putOff, err), nil
 		} else if err := t.queue.Remember(ctx, traced); err != nil {
 			return err
+		} else {
+			redirected = traced.Redirect(waiting)
 		}
 	}
 	unnamed := only(waiting, func(c *checks.Change) bool { return !c.Named })
@@ -38,7 +41,7 @@ func (t *tending) catchUp(ctx context.Context, changes []*checks.Change) error {
 	t.memory.hasOneVersion = t.memory.hasOneVersion && len(named) == 0
 
 	isChanged := map[*checks.Change]bool{}
-	for _, c := range slices.Concat(untraced, named, checks.SharePushers(waiting)) {
+	for _, c := range slices.Concat(untraced, redirected, named, checks.SharePushers(waiting)) {
 		isChanged[c] = true
 	}
 	return t.save(ctx, only(waiting, func(c *checks.Change) bool { return isChanged[c] }))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func TestCommitsThatWereSplitOffStayWithTheirNewChangeWhenItIsAmended(t *testing.T) {
@@ -74,4 +75,47 @@ func TestAChangeThatAnEarlierReleaseQueuedFirstGetsItsCommitsBack(t *testing.T) 
 	s.approveAs("dev", lower)
 	s.landAllItCan()
 	s.wantEnd(bobs, checks.Landed, "")
+}
+
+func TestAStackThatWaitsFollowsTheCommitsThatAreSplitOffBeneathIt(t *testing.T) {
+	for name, split := range map[string]func(s *checkedSite, stack, splitOff func()){
+		"the stack waits": func(_ *checkedSite, stack, splitOff func()) { stack(); splitOff() },
+		"the split comes before any write of the stack's": func(s *checkedSite, stack, splitOff func()) { s.between(stack, 1, splitOff) },
+		"the split comes while the stack arrives":         func(s *checkedSite, stack, splitOff func()) { s.between(stack, 2, splitOff) },
+	} {
+		for _, stacksName := range []string{"beside", "feature"} {
+			t.Run(name+", as "+stacksName, func(t *testing.T) {
+				s, ann := newCheckedSite(t), writer("ann")
+				buggy := s.git.Commit(files{"first": "bug"}, s.first)
+				lower, stacked := s.git.Commit(files{"second": "1"}, buggy), s.git.Commit(files{"beside": "1"}, buggy)
+				s.must(s.queueAs(ann, s.git.Commit(files{"third": "1"}, lower), "feature").Err)
+				split(s, func() { s.must(s.queueAs(ann, stacked, stacksName).Err) }, func() { s.must(s.queueAs(ann, lower, "refactor").Err) })
+				if stacksName != "feature" {
+					s.must(s.queueAs(ann, s.git.Commit(files{"third": "2"}, s.first), "feature").Err)
+					s.wantEnd(stacked, checks.Waiting, "") // It has no commit of that change any more.
+				}
+				s.expireOutcomes()
+				fixed := s.git.Commit(files{"second": "1"}, s.git.Commit(files{"first": "fix"}, s.first))
+				s.must(s.queueAs(ann, fixed, "refactor").Err)
+				s.landAllItCan()
+				s.wantEnd(stacked, checks.Dropped, checks.Replaced)
+				s.wantEnd(fixed, checks.Landed, "")
+			})
+		}
+	}
+}
+
+// between does some work, and other work just before one of the first's writes to the queue, counted from 1.
+func (s *checkedSite) between(work func(), write int, other func()) {
+	plain := s.lander
+	s.lander = s.through(&meddled{s.Refs, func(txn refstore.Txn, apply func() (refstore.Version, error)) (refstore.Version, error) {
+		if txn.Steps[0].Key.Kind == refstore.KindQueued {
+			if write--; write == 0 {
+				s.lander = plain
+				other()
+			}
+		}
+		return apply()
+	}})
+	work()
 }

@@ -78,10 +78,16 @@ func (r *revision) arrive(ctx context.Context) error {
 	if err := r.queue.Admit(ctx, r.record); err != nil {
 		return err
 	}
+	if err := r.queue.Confirm(ctx, r.traced); err != nil {
+		return err
+	}
 	if err := r.leaveIfRefused(ctx, r.survey(ctx)); err != nil {
 		return err
 	}
-	return r.queue.Remember(ctx, r.traced)
+	if err := r.queue.Remember(ctx, r.traced); err != nil {
+		return err
+	}
+	return r.queue.TellStacks(ctx, r.traced)
 }
 
 func (r *revision) leaveIfRefused(ctx context.Context, err error) error {
