@@ -21,6 +21,18 @@ Rounds have every waiting change at hand, so they add whoever queues a lower com
 Statuses count on every branch, and a change can come and go between two rounds. So each commit also has a note for the whole repository, which is read with its approvals.
 It is an outcome, since 0.5 would take any record of the statuses' kind for a status. It expires after a week, so a change still copies it.
 
+### While a shard is down
+
+That note made each admission need the shards of all its commits. Nothing here was timed.
+
+| Way | Result |
+|---|---|
+| Keep what is unwritten in the queue, for its rounds to write | The first plan. If the commit's shard returns and the queue's goes down, the author's approval counts. |
+| Have an approval read the pasts of every other queue | Approvals would then need every shard, and a pattern may have thousands of queues. |
+| Keep the notes in one slot | That shard's outage stops every queue. |
+| Mark the debt in the catalog | The mark needs a fence to be cleared, and a node of 0.5 drops it. |
+| **A hint on two other shards, which rounds list from all that answer** | Chosen. A reader misses it only if both are silent, the commit's shard is back, and no round has delivered it yet. |
+
 ## Names
 
 A commit takes the `-o change` that it last had as a tip. A change may grow under its name, so a version is no rival of one that it is built on, unless that was a change's tip.

@@ -48,3 +48,26 @@ func TestStatusesAndOutcomesExpireAndGoWithTheirRepository(t *testing.T) {
 		want(0, 0, 0)
 	})
 }
+
+func TestWhoeverHadAChangeEndUnderAnEarlierReleaseCannotApproveIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		ctx, db := t.Context(), w.Store.RefDB
+		review := []cluster.Check{{Name: "review", Approval: true, SelfApproval: new(false), Reporters: []cluster.Pattern{"*"}}}
+		q, c := checks.Queue{DB: db, Repo: w.Repo.ID, Branch: "refs/heads/release"}, &checks.Change{Commit: w.root, Pusher: "ann"}
+		c.Drop(checks.Withdrawn, "")
+		c.Pushers = nil // Release 0.5 has none.
+		if err := q.Save(ctx, c); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := newShardOwner(New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store}), 1).expireNotes(ctx); err != nil {
+			t.Fatal(err)
+		}
+		for _, approver := range []string{"ann", "cat"} {
+			_, err := checks.Report(ctx, db, w.Repo, checks.Status{Commit: w.root, Name: "review", State: checks.Success, Reporter: approver}, nil)
+			verdict, unread := checks.VerdictOn(ctx, db, w.Repo.ID, w.root, review, checks.PusherOf("bob", ""))
+			if err != nil || unread != nil || (verdict.State == checks.Success) != (approver == "cat") {
+				t.Errorf("after the approval of %s it is %s: %v, %v", approver, verdict.State, err, unread)
+			}
+		}
+	})
+}

@@ -6,6 +6,9 @@
 
 **Cause.** It is the price of [keeping queuers for the whole repository](own-approval-counts-after-a-withdrawal.md). An admission reads and writes a note in the slot of each of its commits.
 
-**Open.** To skip the note would open that hole again, and [its remainder](own-approval-counts-if-queued-before-the-rule.md) calls for more notes. Not tried: keep what cannot be written in the change's record, for rounds to write.
+**Fix.** [Hinted handoff](../commits-keep-their-past.md#while-a-shard-is-down): what a shard cannot take is stored on two others, and whoever goes by an approval lists those hints first.
 
-**Test.** [A script](../../test/bugs/approval-elsewhere-makes-a-queue-need-every-shard.sh), which is expected to fail.
+**Cost.** Each round of a queue with approvals lists one more range of every shard. Whoever builds on another's commit for some other branch during its shard's outage counts as its pusher.
+A branch that itself requires an approval still needs its commits' shards, as does any in such a repository if under two other shards are up.
+
+**Test.** `TestAChangeIsQueuedWhileItsCommitsShardIsDownAndItsPusherStillCannotApproveIt`.

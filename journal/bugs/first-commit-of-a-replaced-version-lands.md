@@ -11,6 +11,7 @@ and a later stack on it is refused. A stack on a part that was dropped on purpos
 
 **What that broke,** as a model testing from outside found: commits that were split off under a new name went back to the old one when their tip was amended, whose next version then dropped them. Their notes now take the new name.
 
-**Still open,** by a second reading and not yet shown: a stack that waits already keeps the old name for its parts. A version under the new name then leaves it waiting, and one under the old name replaces it.
+**What that left,** by a second reading: a stack that waited already kept the old name for its parts. A version under the new name then left it to land the old commit, and one under the old name replaced it.
+A split now rewrites the waiting records that have its parts, since the notes may expire while those wait. That reads the whole queue once. An admission that rests on named parts reads their notes twice, in case it races a split.
 
-**Test.** `TestCommitsThatWereSplitOffStayWithTheirNewChangeWhenItIsAmended`, `TestAVersionReplacesTheStacksOnWhatItLeavesOut`, `TestAPartThatHasBecomeAChangeOutlastsItsFirstOne`, and the property of random stacks.
+**Test.** `TestAStackThatWaitsFollowsTheCommitsThatAreSplitOffBeneathIt`, `TestCommitsThatWereSplitOffStayWithTheirNewChangeWhenItIsAmended`, `TestAVersionReplacesTheStacksOnWhatItLeavesOut`, `TestAPartThatHasBecomeAChangeOutlastsItsFirstOne`, and the property of random stacks.

@@ -6,6 +6,9 @@
 
 **Cause.** `keepsQueuers` writes no note until some rule excludes pushers, and release 0.5 writes none. Rounds fill in only those of changes that wait untraced.
 
-**Open.** Notes for every branch with checks would make [every queue need every shard](approval-elsewhere-makes-a-queue-need-every-shard.md). Not tried: have `Trace` read the pasts of the other checked branches.
+**Fix.** Every checked queue writes the notes, whatever the rules, and [does not need every shard for that](approval-elsewhere-makes-a-queue-need-every-shard.md).
+The scan that expires outcomes notes the pushers of those that 0.5 saved. It runs when a shard's worker starts, and every ten minutes. Release 0.5 kept only the tip of a change that ended, so the commits beneath one stay unknown.
 
-**Test.** [A script](../../test/bugs/own-approval-counts-if-queued-before-the-rule.sh), which is expected to fail.
+**Cost.** An admission reads and writes a note for each new commit, also in a repository with no approvals.
+
+**Test.** `TestNoOneApprovesTheirOwnCommitBeneathAnothersChange` and `TestWhoeverHadAChangeEndUnderAnEarlierReleaseCannotApproveIt`.

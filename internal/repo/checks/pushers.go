@@ -92,22 +92,33 @@ func SharePushers(changes []*Change) (changed []*Change) {
 		}
 	}
 	for _, c := range changes {
-		isLowerTip := func(id object.ID) bool { return id != c.Commit && byTip[id] != nil }
-		if c.Stage != Waiting || !c.IsTraced() || !slices.ContainsFunc(c.Commits, isLowerTip) {
-			continue
-		}
-		each, isNews := c.pushersOf(), false
-		for _, id := range c.Commits {
-			if isLowerTip(id) {
-				known := len(union(each[id]))
-				each[id] = union(each[id], byTip[id].tipPushers())
-				isNews = isNews || len(each[id]) > known
+		ofLowerTip := func(id object.ID) []Pusher {
+			if lower := byTip[id]; lower != nil && lower != c {
+				return lower.tipPushers()
 			}
+			return nil
 		}
-		if isNews {
-			c.setPushers(each)
+		if c.learnPushers(ofLowerTip) {
 			changed = append(changed, c)
 		}
 	}
 	return changed
+}
+
+// learnPushers adds to those of each commit of a waiting change, and reports whether any was new to it.
+func (c *Change) learnPushers(more func(object.ID) []Pusher) (isNews bool) {
+	hasMore := func(id object.ID) bool { return len(more(id)) > 0 }
+	if c.Stage != Waiting || !c.IsTraced() || !slices.ContainsFunc(c.Commits, hasMore) {
+		return false
+	}
+	each := c.pushersOf()
+	for _, id := range c.Commits {
+		known := len(union(each[id]))
+		each[id] = union(each[id], more(id))
+		isNews = isNews || len(each[id]) > known
+	}
+	if isNews {
+		c.setPushers(each)
+	}
+	return isNews
 }

@@ -27,6 +27,7 @@ import (
 //	KindOutcome  a COMMIT            how a commit first came beneath a tip
 //
 // One more KindOutcome is named by a commit in place of a branch, and then q. It has that commit's queuers.
+// Those that begin with hintPrefix have queuers too.
 const byCommit, byAge, byRequest, byName, byArrival, byQueuers = "c", "@", "d", "n", "a", "q"
 
 // maxOutcomes bounds those that are kept for one branch (I7).

@@ -300,6 +300,13 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 
 // VerdictOn is the Verdict of some checks of one commit. Only an approval needs its pushers.
 func VerdictOn(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit object.ID, checks []cluster.Check, by ...Pusher) (Status, error) {
+	if ExcludesPushers(checks) {
+		hints, err := ReadHints(ctx, db, repo)
+		if err != nil {
+			return Status{}, err
+		}
+		by = slices.Concat(by, hints.all[commit])
+	}
 	answer := Ask(ctx, db, repo, Question{[]object.ID{commit}, checks, Pushers{commit: by}})[0]
 	if err := answer.Err(); err != nil {
 		return Status{}, err

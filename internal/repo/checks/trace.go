@@ -20,8 +20,8 @@ type Traced struct {
 	// named has the versions of the notes that gave a commit a name, and splits what the changes have taken from others.
 	named  map[object.ID]refstore.Version
 	splits []split
-	// queuers are those that the repository has yet to be told of.
-	queuers map[object.ID][]Pusher
+	// queuers are those that the repository has yet to be told of, and unread those of the commits whose notes it could not read.
+	queuers, unread Queuers
 }
 
 // arrival says how a commit first came to a queue, if that was beneath a tip.
@@ -43,17 +43,20 @@ func (q *Queue) Trace(ctx context.Context, repo *cluster.Repo, changes ...*Chang
 	if err != nil {
 		return Traced{}, err
 	}
-	queuers, err := q.readQueuers(ctx, repo, ids)
+	queuers, err := q.earlierQueuers(ctx, repo, ids)
 	if err != nil {
 		return Traced{}, err
 	}
-	traced := Traced{Names: map[object.ID]string{}, arrived: map[object.ID]*past{}, queuers: map[object.ID][]Pusher{}}
+	traced := Traced{Names: map[object.ID]string{}, arrived: map[object.ID]*past{}, queuers: Queuers{}, unread: Queuers{}}
 	traced.named = namedIn(pasts)
 	for _, c := range changes {
 		each := map[object.ID][]Pusher{}
 		for _, id := range c.Commits {
 			each[id] = traced.follow(c, id, pasts[id], queuers[id])
-			if all := union(queuers[id], each[id]); keepsQueuers(repo) && len(all) > len(queuers[id]) {
+			known, isRead := queuers[id]
+			if all := union(known, each[id]); !isRead {
+				traced.unread[id] = union(traced.unread[id], all)
+			} else if len(all) > len(known) {
 				traced.queuers[id] = union(traced.queuers[id], all)
 			}
 		}
@@ -101,7 +104,7 @@ func (c *Change) nameKey() string {
 }
 
 // Remember stores what was new to Trace.
-func (q *Queue) Remember(ctx context.Context, traced Traced) error {
+func (q *Queue) Remember(ctx context.Context, repo *cluster.Repo, traced Traced) error {
 	var notes []refstore.Step
 	for id, p := range traced.arrived {
 		notes = append(notes, put(q.key(refstore.KindOutcome, byArrival+id.String()), p.firstVersion, p.first))
@@ -111,7 +114,7 @@ func (q *Queue) Remember(ctx context.Context, traced Traced) error {
 			return err
 		}
 	}
-	return q.addQueuers(ctx, traced.queuers)
+	return q.keepQueuers(ctx, repo, traced.queuers, traced.unread)
 }
 
 // past is what a queue remembers of a commit: how it first came beneath a tip, and its outcome and record as a tip, in that order.

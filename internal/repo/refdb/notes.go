@@ -34,6 +34,23 @@ func (db *DB) ReadEachNote(ctx context.Context, keys ...refstore.Key) (notes []*
 	return notes, errs
 }
 
+// ReadNotesInReach is ReadEachNote, but does not wait for a shard that is down.
+func (db *DB) ReadNotesInReach(ctx context.Context, keys ...refstore.Key) (notes []*Record, errs []error) {
+	for page := range slices.Chunk(keys, keysPerRead) {
+		queries := make([]refstore.Query, len(page))
+		for i, key := range page {
+			queries[i] = refstore.Query{Key: key, Partial: true}
+		}
+		seen := db.epoch()
+		for i, result := range db.store.Read(ctx, queries...) {
+			result.Key = page[i]
+			note, err := db.record(result, nil, seen)
+			notes, errs = append(notes, note), append(errs, err)
+		}
+	}
+	return notes, errs
+}
+
 const keysPerRead = 1024
 
 // Notes yields the records of a range in name order.

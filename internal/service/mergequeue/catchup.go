@@ -25,7 +25,7 @@ func (t *tending) catchUp(ctx context.Context, changes []*checks.Change) error {
 	if len(untraced) > 0 {
 		if traced, err := t.queue.Trace(ctx, t.repo, untraced...); err != nil {
 			t.putOff, untraced = errors.Join(t.putOff, err), nil
-		} else if err := t.queue.Remember(ctx, traced); err != nil {
+		} else if err := t.queue.Remember(ctx, t.repo, traced); err != nil {
 			return err
 		} else {
 			redirected = traced.Redirect(waiting)
@@ -40,11 +40,25 @@ func (t *tending) catchUp(ctx context.Context, changes []*checks.Change) error {
 	named := only(unnamed, func(c *checks.Change) bool { return c.Named })
 	t.memory.hasOneVersion = t.memory.hasOneVersion && len(named) == 0
 
+	hints, err := t.readHints(ctx, waiting)
+	if err != nil {
+		return err
+	}
+	t.queue.Deliver(ctx, hints)
+
 	isChanged := map[*checks.Change]bool{}
-	for _, c := range slices.Concat(untraced, redirected, named, checks.SharePushers(waiting)) {
+	for _, c := range slices.Concat(untraced, redirected, named, checks.SharePushers(waiting), hints.Share(waiting)) {
 		isChanged[c] = true
 	}
 	return t.save(ctx, only(waiting, func(c *checks.Change) bool { return isChanged[c] }))
+}
+
+// readHints spares the queues that go by no one's approval.
+func (t *tending) readHints(ctx context.Context, waiting []*checks.Change) (checks.Hints, error) {
+	if len(waiting) == 0 || !checks.ExcludesPushers(t.repo.RuleFor(t.queue.Branch).Checks) {
+		return checks.Hints{}, nil
+	}
+	return checks.ReadHints(ctx, t.queue.DB, t.queue.Repo)
 }
 
 // dropOutdated replaces each waiting change of which its own pusher has a later version waiting, as that one's push would have.

@@ -84,7 +84,7 @@ func (r *revision) arrive(ctx context.Context) error {
 	if err := r.leaveIfRefused(ctx, r.survey(ctx)); err != nil {
 		return err
 	}
-	if err := r.queue.Remember(ctx, r.traced); err != nil {
+	if err := r.queue.Remember(ctx, r.repo, r.traced); err != nil {
 		return err
 	}
 	return r.queue.TellStacks(ctx, r.traced)

@@ -104,6 +104,12 @@ func TestNoOneApprovesTheirOwnCommitBeneathAnothersChange(t *testing.T) {
 		"she queued it there beneath a tip": func(s *checkedSite, lower, _ object.ID) {
 			s.must(s.queueElsewhere(ann, s.git.Commit(files{"d": "d"}, lower)).Err)
 		},
+		"she queued it there before any rule asked for an approval": func(s *checkedSite, lower, _ object.ID) {
+			strict := s.Repo.Rules[0].Checks
+			s.Repo.Rules[0].Checks = nil
+			s.must(s.queueElsewhere(ann, lower).Err)
+			s.Repo.Rules[0].Checks = strict
+		},
 		"she seconded it there later": func(s *checkedSite, lower, upper object.ID) {
 			s.must(s.queueAs(bob, upper, "").Err)
 			s.must(s.queueElsewhere(writer("cat"), lower).Err)

@@ -34,6 +34,8 @@ type Cluster struct {
 	Packs *packstore.Memory
 	Cache *cache.Memory
 	Repo  *cluster.Repo
+	// Shards, if set, is how many the catalog spreads the slots over.
+	Shards int
 
 	Store     *objectdb.Store
 	Pusher    *push.Pusher
@@ -89,6 +91,9 @@ func (c *Cluster) Snapshot() {
 func (c *Cluster) State() *cluster.State {
 	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: cluster.ReposOf(c.Repo)}
 	state.Grace, state.Recovered, state.LastRepo = *c.grace, *c.recovered, c.Repo.ID
+	for slot := 0; slot < cluster.Slots && c.Shards > 0; slot++ {
+		state.Owners[slot] = cluster.ShardID(1 + slot%c.Shards)
+	}
 	if followed := c.followed.Load(); followed != nil {
 		state.Revision = (*followed).State().Revision
 	}
