@@ -38,6 +38,30 @@ The first plan for offers was a count of force-pushes. The line serves, since ea
 Each such command of `coppice` takes two requests, except a first status or a new ref. At first it tried for ever, which would have starved the purge of a busy trunk. Metrics count the first as status 412.
 A change whose queue falls silent, while its branch leaves its line, ends as "outcome unknown".
 
+## A creation that is paused before its swap
+
+"Read, ask, swap on what was read" fails for a creation, since absence recurs. Nothing here was timed.
+
+| Way | Result |
+|---|---|
+| A count of deletions in each slot | Every creation would read it, and conflict with other refs' deletions. |
+| Search the shard's history after the swap | The branch is back by then. |
+| Keep the time of a repository's last purge | It covers only purges, and refuses other refs' pushes. |
+| **A tombstone under the ref's name, which a creation expects as it last saw it** | Chosen. A first creation supposes that there is none, and so reads nothing. |
+
+The tombstone is a pin of a kind that 0.5 has, and goes as those do. A deletion writes one more small record. To create a name again within the grace period takes one more swap, and its gateway builds the push if it had forwarded that.
+A deletion through a node of 0.5 leaves none.
+
+## What no server can tell
+
+Take two pasts. In each, a user reads the advertisement and sends a push, gets no answer, and then makes a later change. Then she runs `git push` again, which reads the advertisement.
+In the first past she stops it there, and a proxy delivers the old request. In the second the old request was lost, and Git sends the same bytes on purpose. The server sees the same in both, at the same times, so it must take both or refuse both.
+
+Only a value that Git copies from the advertisement could part them. It copies the old tip, which must be zero for a new ref, and a nonce only under `--signed`. Git treats a redirect or a 401 at that point as a failure, so it cannot be asked again.
+To refuse both would forbid pushing a deleted branch again, or going back to a change's old version.
+
+So the time in a socket is only evidence against a request. A wrong clock refuses a push that can be made again, or lets through one that a proxy could have got through anyway.
+
 ## What is left
 
 [Git can name no state but a tip.](bugs/push-outlives-a-lost-close.md) Other clients of the API, the console included, are covered only if their close arrives, unless they send the header.

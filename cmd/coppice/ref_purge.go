@@ -16,7 +16,7 @@ import (
 
 const whatOutlastsAPurge = `Change any secret all the same:
 - Clones, backups, restored copies, mirrors and CDNs keep what they have, and whoever has the commits can push them again.
-- The next import or mirror brings the ref back, unless it is gone from their old server too.
+- No import or mirror creates the ref again, but they bring any other ref that has its commits on their old server.
 - The bytes stay on the nodes' disks until workers delete the packs and their space is used again.
 - Files in Git LFS stay until ` + "`coppice lfs delete`" + `, and the ref's log keeps the commits' ids.
 - The same content in other commits, as after a cherry-pick, is not looked for.

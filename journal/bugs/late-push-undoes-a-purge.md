@@ -6,6 +6,6 @@
 
 **Cause.** `refuseIfOvertaken` goes by the time of the deleted line's pin. A purge dates that pin to 1970, and then has it removed.
 
-**Open.** Not tried: refuse a creation that has waited across any purge of its repository, which needs the time of the last one.
+**Fix.** A deletion also leaves [a tombstone](../late-requests.md#a-creation-that-is-paused-before-its-swap), which keeps its time through a purge.
 
-**Test.** [A script](../../test/bugs/late-push-undoes-a-purge.sh), which is expected to fail.
+**Test.** `TestALateCreationUndoesNoPurge`.

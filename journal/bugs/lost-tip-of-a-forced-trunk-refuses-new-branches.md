@@ -6,6 +6,6 @@
 
 **Cause.** [An earlier fix](rule-and-a-lost-tip-of-trunk-refuse-sound-branches.md) goes by the last root of trunk's own line. `lastOfTrunk` excuses nothing if the lost pack is that line's first.
 
-**Open.** Not tried: excuse what the line covers of its bases.
+**Fix.** It then goes by the last root that the line covers of each base. What was forced away lies past that, and is not excused.
 
-**Test.** [A script](../../test/bugs/lost-tip-of-a-forced-trunk-refuses-new-branches.sh), which is expected to fail.
+**Test.** `TestWhatSurvivesOfTrunkIsStillExcusedWhenItsTipIsLost`.

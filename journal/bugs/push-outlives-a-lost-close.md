@@ -16,8 +16,12 @@ A request that is 2 s old replaces no version that was queued since, creates no 
 
 A model testing from outside found two gaps in that. A push that overflowed the socket's buffer looked fresh, so its age is now taken before its body is read. And a late push undid a withdrawal, which is now refused too.
 
-**Cost.** One system call for each creation, and a read of the ref's pins for one that is late. Cluster time decides these refusals, so a skew can refuse a slow push that closely follows a deletion. It can be made again.
+A creation that was paused between that check and its swap, at its gateway or [at a shard's leader](forwarded-push-undoes-a-deletion.md), now meets [a tombstone](../late-requests.md#a-creation-that-is-paused-before-its-swap), and asks again.
+A late update is refused if its ref has left the old tip and been put back.
 
-**Still open.** A request that has not yet reached the node's kernel: a proxy keeps all of it back, or the whole machine is paused. A creation that is paused between this check and its swap. A branch that comes back to the old tip of a late update.
+**Cost.** One system call for each push, and a read of the ref's pins for a creation that is late. Cluster time decides these refusals, so a skew can refuse a slow push that closely follows a deletion. It can be made again.
 
-**Tests.** `TestAWriteThatWaitedAtAPausedNodeUndoesNothingDoneMeanwhile`, `TestAPushThatOverflowedThePausedNodesSocketUndoesNoDeletion`, `TestAPushThatWaitedUndoesNoWithdrawalThatCameMeanwhile`. `TestAChangeWhoseCloseNeverArrivesDoesNotReplaceItsFix` is marked, for what is open.
+**Still open.** A request that has not yet reached the node's kernel: a proxy keeps all of it back, or the whole machine is paused. [No server can tell](../late-requests.md#what-no-server-can-tell) that from a push that is made again on purpose.
+
+**Tests.** `TestAWriteThatWaitedAtAPausedNodeUndoesNothingDoneMeanwhile`, `TestAPushThatOverflowedThePausedNodesSocketUndoesNoDeletion`, `TestAPushThatWaitedUndoesNoWithdrawalThatCameMeanwhile`,
+`TestACreationThatIsPausedJustBeforeItsSwapUndoesNoDeletion` and `TestALateUpdateTakesNoRefThatWasPutBack`. `TestAChangeWhoseCloseNeverArrivesDoesNotReplaceItsFix` is marked, for what is open.

@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/test/faults/record"
-	"coppice.dev/coppice/test/knownbug"
 	"coppice.dev/coppice/test/simulation"
 )
 
@@ -38,22 +36,9 @@ func TestANodeThatIsCutOffGivesUpOnALandingWhenItGivesUpOnItsShard(t *testing.T)
 
 func TestAFailoverLeavesNoWriteThroughAnotherNodeInDoubt(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectRace(t, "twin-leaves-a-failover-in-doubt", "VIOLATION failover: .*outcome unknown")
 	simulation.Run(t, simulation.Config{Rules: []simulation.Rule{simulation.Failover(timeouts.ShardCall)}}, func(c *simulation.Cluster) {
 		for range 12 {
 			c.Episode(simulation.Blow{Fault: simulation.Isolate, Victim: c.OneOf(c.Leaders()[1:]), Length: time.Second})
 		}
 	})
-}
-
-// butForTwins excuses an unknown outcome if a branch and a tag have had that name.
-func butForTwins(rule simulation.Rule) simulation.Rule {
-	return func(r *record.Record) []*record.Violation {
-		pushed := map[string]bool{}
-		for _, op := range r.Ops {
-			pushed[op.Ref] = pushed[op.Ref] || op.Writes()
-		}
-		excused := func(op *record.Op) bool { return op.Outcome == record.Unknown && pushed[namesake.Twin(op.Ref)] }
-		return rule(&record.Record{Ops: slices.DeleteFunc(slices.Clone(r.Ops), excused), Faults: r.Faults})
-	}
 }

@@ -28,8 +28,8 @@ type game struct {
 	rules []simulation.Rule
 }
 
-// failover is the aim in docs/faults.md, but for a bug in known_test.go.
-var failover = []simulation.Rule{butForTwins(simulation.Failover(time.Second))}
+// failover is the aim in docs/faults.md.
+var failover = []simulation.Rule{simulation.Failover(time.Second)}
 
 // games are what each shape is put through: each fault at every length, each pair of faults, the scenarios, and changes of size.
 func games() (all []game) {

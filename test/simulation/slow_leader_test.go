@@ -55,7 +55,7 @@ func TestMatrixOfSlowLeaders(t *testing.T) {
 	knownbug.ExpectRace(t, "landing-waits-for-a-slow-disk", "VIOLATION failover: during slow-disk .*s land ")
 	const ms = time.Millisecond
 	faults := []simulation.Fault{simulation.SlowSyncs(100 * ms), simulation.SlowDisk, simulation.SlowSyncs(3000 * ms), simulation.SlowLink(40 * ms)}
-	rule := butForTwins(simulation.FailoverFrom(faults[2:], time.Second)) // The slow disks have one name.
+	rule := simulation.FailoverFrom(faults[2:], time.Second) // The slow disks have one name.
 	simulation.Run(t, simulation.Config{Seed: seedOf(t), Rules: []simulation.Rule{rule}}, func(c *simulation.Cluster) {
 		for _, f := range faults {
 			leaders := c.Leaders()

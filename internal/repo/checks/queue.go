@@ -308,6 +308,9 @@ func (e *Expiry) Due(r *refdb.Record) bool {
 }
 
 func isLasting(r *refdb.Record) bool {
+	if r.IsOfPurge() {
+		return true
+	}
 	if r.Key.Kind != refstore.KindOutcome || !strings.Contains(r.Key.Name, "\x00"+byCommit) {
 		return false
 	}

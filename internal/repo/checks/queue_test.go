@@ -34,3 +34,10 @@ func TestTheDateOfARequestIsKeptForADay(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNoteOfAPurgeNeverExpires(t *testing.T) {
+	key := refstore.Key{Kind: refstore.KindOutcome, Name: "refs/heads/leak\x00p"}
+	if new(Expiry).Due(&refdb.Record{Key: key, Time: time.Now().Add(-2 * Lifetime)}) {
+		t.Error("it has expired")
+	}
+}

@@ -83,6 +83,10 @@ func (db *DB) hasListed(ctx context.Context, key refstore.Key, op Op, since refs
 	return false, err
 }
 
+// errMayYetApply comes with a conflict on keys that were to be absent, and may be so again. The update can go on in another form,
+// since both expect one version of its ref, and so only one can apply. But it can no longer be refused.
+var errMayYetApply = fmt.Errorf("%w: an earlier send may yet be applied", refstore.ErrUnknown)
+
 // swapUntilKnown sends an update's transaction until its outcome is known. Sending it again is safe, as it can
 // apply only once. If its keys were not as expected it returns their records, with a nil error if
 // they show that an earlier send was applied.
@@ -121,6 +125,9 @@ func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op
 	case notApplied:
 		if outdates(found, txn) {
 			return 0, found, err
+		}
+		if found != nil && u.From.Exists() {
+			return 0, found, errMayYetApply
 		}
 	case unknown:
 		if found != nil && !u.From.Exists() && db.abort(ctx, txn, u, found[0]) {

@@ -69,10 +69,17 @@ type Update struct {
 // Update changes a ref if its tip is still From's, and returns the new record. Maintenance that
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
 // means that the update may have been applied; any other means that it was not, and never will be.
-func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
+func (db *DB) Update(ctx context.Context, u Update) (_ *Record, failure error) {
+	inDoubt := false
+	defer func() {
+		if inDoubt && failure != nil && !errors.Is(failure, refstore.ErrUnknown) {
+			failure = fmt.Errorf("%w: sent in another form: %s", refstore.ErrUnknown, failure.Error())
+		}
+	}()
 	op, current := u.Ticket.op(), u.From
 	// A creation supposes that its name is no directory, until a conflict shows it a marker.
 	marker := &Record{Key: markerKey(current.Key.Repo, current.Key.Name)}
+	tombstone := &Record{Key: tombstoneKey(current.Key)} // It is likewise supposed to be absent.
 	// Taking a marker's name raises the watermarks, which may fence this very update. It must not then be
 	// taken again, or the next attempt is fenced as well.
 	var taken refstore.Version
@@ -84,7 +91,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			}
 			taken = marker.Version
 		}
-		txn, written, err := db.prepare(ctx, u, op, current, marker)
+		txn, written, err := db.prepare(ctx, u, op, current, marker, tombstone)
 		if err == nil {
 			err = db.notify(ctx, u, &txn, current, written[0])
 		}
@@ -93,6 +100,10 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		}
 		u.Ticket.guard(&txn)
 		version, found, err := db.swapPastSeal(ctx, txn, u, op)
+		if inDoubt && found != nil && u.outcome(op, found) == applied {
+			err = nil
+		}
+		inDoubt = inDoubt || errors.Is(err, errMayYetApply)
 		var fenced *refstore.FencedError
 		switch {
 		case err == nil && found != nil: // applied by a swap whose reply was lost, in either of its forms
@@ -122,6 +133,12 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		case u.Ticket.isVoidIn(found):
 			return nil, ErrOutdated
 		case found != nil: // a conflict
+			if i := indexOf(found, tombstone.Key); i >= 0 {
+				tombstone = found[i]
+			}
+			if u.Ticket != nil && tombstone.Kind != Absent {
+				return nil, ErrOutdated
+			}
 			current = found[0]
 			if err := u.meet(ctx, found); err != nil {
 				return nil, err
@@ -181,7 +198,7 @@ func sameUpdates(a, b *Record) bool {
 
 // prepare builds the transaction that applies an update to the current record, and the records that it
 // writes, the ref's own first.
-func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
+func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker, tombstone *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
 	now, err := db.stamp(ctx, &txn)
 	if err == nil && u.Permit != nil {
@@ -199,6 +216,7 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		txn.Steps = append(txn.Steps, refstore.Step{Key: refKey(repo, u.Twin)})
 	}
 	txn.Steps = append(txn.Steps, u.Also...)
+	txn.Steps = append(txn.Steps, db.stepsOnTombstone(tombstone, current, u, now)...)
 
 	if current.Exists() && u.leaves(current.Line) {
 		former := *current
@@ -356,6 +374,10 @@ func (db *DB) swap(ctx context.Context, txn refstore.Txn) (refstore.Version, []*
 
 // retryable reports whether a swap that is safe to repeat should be built and sent again.
 func retryable(err error) bool {
-	_, conflict := errors.AsType[*refstore.ConflictError](err)
-	return conflict || errors.Is(err, refstore.ErrUnknown)
+	return isConflict(err) || errors.Is(err, refstore.ErrUnknown)
+}
+
+func isConflict(err error) bool {
+	_, is := errors.AsType[*refstore.ConflictError](err)
+	return is
 }

@@ -92,6 +92,11 @@ func (s *server) purgeRef(ctx context.Context, r request, onProgress func()) (pu
 	if err != nil {
 		return purged, err
 	}
+	if !purged.Deleted.IsZero() || len(left) > 0 {
+		if err := s.ObjectDB.RefDB.NotePurge(ctx, s.Gateway.Permit(r.Call), r.Repo.ID, purged.Ref); err != nil {
+			return purged, purgedInPart(purged.Ref, err)
+		}
+	}
 	s.Gateway.Lander.HandleDiscards(ctx, r.Repo.ID, purged.Ref)
 	purged.Holders, err = maintain.RefPurge{
 		Store: s.ObjectDB, Catalog: s.Catalog, Repo: r.Repo, Ref: purged.Ref, KeepsRef: keepsRef, OnProgress: onProgress,
@@ -112,7 +117,11 @@ func (s *server) purgeRef(ctx context.Context, r request, onProgress func()) (pu
 	}
 	slog.Info("a ref was purged", "repo", r.Repo.Name, "ref", purged.Ref, "by", r.Who.Name, "err", err)
 	if err != nil {
-		return purged, unfinished("%s may be purged only in part; run the same command again once every shard is up: %v", purged.Ref, err)
+		return purged, purgedInPart(purged.Ref, err)
 	}
 	return purged, nil
+}
+
+func purgedInPart(ref string, err error) error {
+	return unfinished("%s may be purged only in part; run the same command again once every shard is up: %v", ref, err)
 }

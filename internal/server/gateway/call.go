@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/rules"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/audit"
 	"coppice.dev/coppice/internal/support/budget"
@@ -153,9 +154,11 @@ func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err er
 	slog.Log(ctx, level, "request "+outcome, c.explain(attrs)...)
 }
 
-// loggable bounds some text that may come from the client, and takes any token out of it.
+// loggable bounds some text that may come from the client, and takes any token or known secret out of it.
 func loggable(text string) string {
+	const searchedBytes = 8 * maxLoggedErrorBytes // A secret may begin in what is kept, and end past it.
 	text = auth.Redact(text)
+	text = rules.Redact(text[:min(len(text), searchedBytes)])
 	return text[:min(len(text), maxLoggedErrorBytes)]
 }
 

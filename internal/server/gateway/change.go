@@ -75,10 +75,6 @@ func (g *Gateway) CopyTrunk(ctx context.Context, c *Call, trunk *refdb.Record, t
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
 	defer c.permits.end()
 	update, result := ch.updates[0], g.update(ctx, &c.permits, ch)[0]
-	byRule := push.ReasonOf(result.Err) == push.Policy || push.ReasonOf(result.Err) == push.Rule
-	if byRule && g.TryCatchUp(ctx) && g.Catalog.State().Repos.Get(c.Repo.Name) != c.Repo {
-		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
-	}
 	g.noteSHA1(ctx, c, []push.Result{result})
 	if c.Repo.TrunkUnsettled && ch.renamed == nil {
 		g.settleTrunk(ctx, c, []push.Result{result})
@@ -110,7 +106,7 @@ func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Resu
 		}
 	}
 	permitted := unrefused(results)
-	err := panics.Guard(func() error { return g.updateAllowed(ctx, p, ch, results) })
+	err := panics.Guard(func() error { return g.updateByCurrentRules(ctx, p, ch, results) })
 	for _, i := range permitted {
 		if err != nil {
 			results[i].Err = err
@@ -296,7 +292,8 @@ func (g *Gateway) push(ctx context.Context, c *Call, ch change) []push.Result {
 	req.FollowsTrunk, req.Renamed = ch.followsTrunk, ch.renamed
 	req.ChoosesTrunk = mayChooseAny(c)
 	req.CreateOnly, req.FastForwardsUnshown = slices.Contains(ch.options.own, optionCreateOnly), ch.options.fastForwards
-	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
+	req.Copies = slices.Contains(ch.options.own, optionLenient)
+	req.Lenient = req.Copies && req.Admin
 	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin
 	if req.Mirrors || req.Lenient { // A mirror takes over from an import.
 		req.Options = cmp.Or(req.Options, push.MirrorMark)

@@ -87,7 +87,7 @@ func guessStored(pack []byte, err error) int64 {
 func (p *push) prepareToForward(ctx context.Context, u *update) (req forwarded, err error) {
 	req = forwarded{
 		branch: forward.BranchOf(p.Repo, u.Ref), old: u.Old, new: u.New, pack: p.Pack,
-		pusher: p.Pusher, user: p.User, owner: p.Owner, options: p.Options, fromGit: p.Visibility != nil,
+		pusher: p.Pusher, user: p.User, owner: p.Owner, options: p.Options, fromGit: p.Visibility != nil, sent: p.sent(),
 	}
 	if err := p.chargeQuota(0); err != nil { // Afterwards it is too late to refuse what the leader has stored.
 		return req, err
@@ -122,7 +122,7 @@ func (s *Pusher) serveApply(ctx context.Context, encoded []byte) ([]byte, error)
 	u := &update{Update: protocol.Update{Ref: req.branch.Ref, Old: req.old, New: req.new}}
 	p := s.begin(Request{
 		Repo: repo, Commands: []protocol.Update{u.Update}, Pack: req.pack,
-		Pusher: req.pusher, User: req.user, Owner: req.owner, Options: req.options, Quota: &reply,
+		Pusher: req.pusher, User: req.user, Owner: req.owner, Options: req.options, Quota: &reply, Waited: waitedSince(req.sent),
 		Recheck: func(_ context.Context, watermark int64) (*cluster.State, error) {
 			state := s.config.Forwarder.Catalog.State()
 			if watermark > min(state.Revision, req.revision) {
@@ -167,6 +167,8 @@ type forwarded struct {
 	// fromGit says that the request has a Visibility, which only the gateway can consult.
 	fromGit bool
 	pack    []byte
+	// sent is when the gateway's client sent it (late.go). Release 0.5 does not say.
+	sent int64
 }
 
 func (r *forwarded) fields(c *message.Codec) {
@@ -185,6 +187,7 @@ func (r *forwarded) fields(c *message.Codec) {
 	message.Bool(c, 13, &r.fromGit)
 	message.Text(c, 14, &r.options)
 	message.Bytes(c, 15, &r.pack)
+	message.Int(c, 16, &r.sent)
 }
 
 // bind makes the leader's swap depend on the ticket, and on what the gateway has checked.

@@ -36,7 +36,8 @@ type history struct {
 	// onlyLogs says that no rule can refuse the update.
 	onlyLogs    bool
 	trunkRecord *refdb.Record
-	trunk, old  *objectdb.Root
+	trunk       []objectdb.Root
+	old         *objectdb.Root
 	// oldID is where the first move began, and judged has what the moves so far have brought.
 	oldID  object.ID
 	judged map[object.ID]bool
@@ -183,32 +184,64 @@ func (h *history) isOnTrunk(ctx context.Context, n *node) (_ bool, err error) {
 		return false, nil
 	}
 	if h.trunk == nil {
-		var root objectdb.Root
+		var roots []objectdb.Root
 		if h.trunkRecord == nil {
 			h.trunkRecord, err = h.readTrunk(ctx)
 		}
 		if err == nil && h.trunkRecord.Exists() {
-			root, err = h.lastOfTrunk(ctx)
+			roots, err = h.lastOfTrunk(ctx)
 		}
 		if err != nil {
 			return false, err
 		}
-		h.trunk = &root
+		h.trunk = append([]objectdb.Root{}, roots...) // It is nil only until it is known.
 	}
-	return reaches(ctx, h.trunk, n)
+	for _, root := range h.trunk {
+		if has, err := reaches(ctx, &root, n); has || err != nil {
+			return has, err
+		}
+	}
+	return false, nil
 }
 
-// lastOfTrunk returns trunk's tip, or if that is lost, its last root before the loss. That excuses no more than the tip would.
-func (h *history) lastOfTrunk(ctx context.Context) (objectdb.Root, error) {
+// lastOfTrunk returns trunk's tip. If that is lost, it returns the last root before the loss. If trunk's own line has none, it does so for
+// what the tip covers of each base. Those excuse no more than the tip would.
+func (h *history) lastOfTrunk(ctx context.Context) (roots []objectdb.Root, _ error) {
+	own := h.trunkRecord.Line
 	root, err := h.reader.TipRoot(ctx, h.trunkRecord)
-	lost := h.trunkRecord.Line.FirstLost()
-	if !errors.Is(err, line.ErrLost) || len(lost) == 0 {
-		return root, err
+	if !errors.Is(err, line.ErrLost) || len(own.FirstLost()) == 0 {
+		return []objectdb.Root{root}, err
 	}
-	if lost[0].After == 0 {
-		return objectdb.Root{}, nil
+	if last := lastBeforeLoss(own, own.Len()); last > 0 {
+		root, err := h.reader.Open(own).Root(ctx, last)
+		return []objectdb.Root{root}, err
 	}
-	return h.reader.Open(h.trunkRecord.Line).Root(ctx, lost[0].After)
+	for _, base := range own.Bases {
+		base.Position = base.Covered
+		if base.Covered == 0 {
+			continue
+		}
+		open, err := h.reader.OpenBase(ctx, base)
+		if errors.Is(err, line.ErrLost) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if last := lastBeforeLoss(open.Line, base.Covered); last > 0 {
+			if root, err = open.Root(ctx, last); err != nil {
+				return nil, err
+			}
+			roots = append(roots, root)
+		}
+	}
+	return roots, nil
+}
+
+func lastBeforeLoss(l *line.Line, upTo line.Position) line.Position {
+	if lost := l.FirstLost(); len(lost) > 0 {
+		return min(upTo, lost[0].After)
+	}
+	return upTo
 }
 
 // readTrunk returns a record by which an update may be accepted. If trunk only grows, an old one excuses no more than the truth

@@ -15,6 +15,9 @@ import (
 // lateAfter is the least wait in which a user gives up, and goes on elsewhere. A request that is quicker pays for no read.
 const lateAfter = 2 * time.Second
 
+// followsWithin is room for skew, since a slow push may come straight after the one on which it builds.
+const followsWithin = lateAfter / 2
+
 // Wait is the time for which a late request has been at this node. It is zero for any other.
 type Wait struct{ from, to time.Time }
 
@@ -34,30 +37,54 @@ func (r *Request) Wait() Wait {
 // Spans reports whether something with a stamp was done during the wait. A stamp from the future tells nothing.
 func (w Wait) Spans(stamp time.Time) bool { return stamp.After(w.from) && !stamp.After(w.to) }
 
-// refuseIfOvertaken keeps a late creation from undoing a deletion, and a late deletion from taking a ref that was put back.
+// refuseIfOvertaken keeps a late creation from undoing a deletion, and any other late update from taking a ref that was put back.
+// Whatever happens to the ref after this makes the swap conflict, and this is then asked again.
 func (p *push) refuseIfOvertaken(ctx context.Context, u *update) error {
-	exists := u.current != nil && u.current.Exists() // A push that is forwarded has read no record.
-	creates, deletes := u.Old.IsZero() && !exists, u.New.IsZero() && exists
-	if isOwnWork := p.ByQueue || p.renames(); isOwnWork || !creates && !deletes {
+	exists := u.current != nil && u.current.Exists()           // A push that is to be forwarded has read no record.
+	creates := u.Old.IsZero() && !exists && p.forwarded == nil // A leader gives up at any tombstone.
+	moves := exists && u.Old == u.current.Tip
+	if isOwnWork := p.ByQueue || p.renames(); isOwnWork || !creates && !moves {
 		return nil
 	}
 	wait := p.Wait()
-	if wait == (Wait{}) {
+	switch {
+	case wait == (Wait{}):
 		return nil
+	case creates:
+		return p.refuseIfDeleted(ctx, u.Ref)
+	case u.New.IsZero() && wait.Spans(u.current.Time):
+		return refuse(Stale, "it was pushed to while this request waited; delete it again if you still mean to")
+	case wait.Spans(u.current.Time) && u.current.Time.Sub(wait.from) > followsWithin:
+		return refuse(Stale, "it was moved and put back while this request waited; push again if you still mean to")
 	}
-	if deletes {
-		if wait.Spans(u.current.Time) {
-			return refuse(Stale, "it was pushed to while this request waited; delete it again if you still mean to")
-		}
-		return nil
-	}
-	for pin, err := range p.store.RefDB.Pins(ctx, p.Repo.ID, u.Ref) {
+	return nil
+}
+
+func (p *push) refuseIfDeleted(ctx context.Context, ref string) error {
+	for pin, err := range p.store.RefDB.Pins(ctx, p.Repo.ID, ref) {
 		if err != nil {
 			return err
 		}
-		if pin.Kind == refdb.FormerLine && p.Wait().Spans(pin.Time) {
+		tellsOfDeletion := pin.IsTombstone() || pin.Kind == refdb.FormerLine // Release 0.5 leaves only the second.
+		if tellsOfDeletion && p.Wait().Spans(pin.Time) {
 			return refuse(Stale, "it was deleted or forced while this request waited; push it again if you still want it")
 		}
 	}
 	return nil
+}
+
+// sent returns when the caller sent the request, in milliseconds of cluster time, or zero if that is unknown.
+func (r *Request) sent() int64 {
+	if r.Waited == nil {
+		return 0
+	}
+	return clock.Now().Add(-r.Waited()).UnixMilli()
+}
+
+// waitedSince is the Waited of a request that was sent then.
+func waitedSince(sent int64) func() time.Duration {
+	if sent == 0 {
+		return nil
+	}
+	return func() time.Duration { return clock.Now().Sub(time.UnixMilli(sent)) }
 }

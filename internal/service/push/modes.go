@@ -1,6 +1,7 @@
 package push
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -15,6 +16,30 @@ type Import struct {
 	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says, unless
 	// there are rules on content.
 	Mirrors bool
+	// Copies says that no person has chosen the refs, so none that was purged is created. Unlike the others it needs no administrator.
+	Copies bool
+}
+
+// mayRevivePurged reports whether an update needs refusePurged.
+func (p *push) mayRevivePurged(u *update) bool { return p.Copies && u.Old.IsZero() && !u.New.IsZero() }
+
+// refusePurged keeps an import or a mirror from bringing back a ref that was purged here, and that its old server still has.
+// A purge that comes later has the update begin again.
+func (p *push) refusePurged(ctx context.Context, updates []*update) {
+	creations := slices.DeleteFunc(unfinished(updates), func(u *update) bool { return !p.mayRevivePurged(u) || u.current.Exists() })
+	refs := make([]string, len(creations))
+	for i, u := range creations {
+		refs[i] = u.Ref
+	}
+	notes, errs := p.store.RefDB.ReadPurges(ctx, p.Repo.ID, refs)
+	for i, u := range creations {
+		if errs[i] != nil {
+			u.finish(errs[i])
+		} else if notes[i].Kind != refdb.Absent {
+			u.finish(refuse(Policy, "it was purged here, so no import or mirror brings it back; delete it on the old server, "+
+				"or push it here with plain Git if you want it"))
+		}
+	}
 }
 
 // MirrorMark is the Options of a request that Mirrors or is Lenient. No other can have it, since it has no dot.

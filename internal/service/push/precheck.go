@@ -71,7 +71,7 @@ func (p *push) claimEarly(ctx context.Context, u *update) {
 // likelyToPass reports whether an update would pass its precheck, if the ref is where its pusher saw it.
 // Clients that contend for a shared line are seldom right about that, and must lose before they cost anything.
 func (p *push) likelyToPass(u *update) bool {
-	needsRead := p.needsOwner(u) || u.Old == u.New
+	needsRead := p.needsOwner(u) || u.Old == u.New || p.mayRevivePurged(u)
 	mustNotExist := p.CreateOnly && !u.Old.IsZero()
 	if needsRead || mustNotExist {
 		return false
@@ -126,6 +126,7 @@ func (p *push) compareBatch(ctx context.Context, batch []*update) {
 			p.compare(ctx, u)
 		}
 	}
+	p.refusePurged(ctx, batch)
 }
 
 // roughBytes is about the memory that a ref's record takes.

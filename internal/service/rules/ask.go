@@ -179,7 +179,7 @@ func ask(ctx context.Context, keys auth.Keys, rule *cluster.ContentRule, q Quest
 	case !isNo:
 		return undecided(fmt.Sprint("answered with status ", status))
 	}
-	v := violationOf(rule, fmt.Sprintf("the operator's service refused commit %s, with status %d: %.500q", q.After, status, redact(string(bytes.TrimSpace(answer)))))
+	v := violationOf(rule, fmt.Sprintf("the operator's service refused commit %s, with status %d: %.500q", q.After, status, Redact(string(bytes.TrimSpace(answer)))))
 	v.Commit = q.After
 	return v
 }

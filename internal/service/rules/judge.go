@@ -148,7 +148,7 @@ func (j *judgement) apply(kind Kind, path string, test func(*compiled) string) e
 
 // shown returns a path as a refusal may have it.
 func shown(path string) string {
-	if path = redact(path); len(path) > maxShownPathBytes {
+	if path = Redact(path); len(path) > maxShownPathBytes {
 		return "..." + path[len(path)-maxShownPathBytes:]
 	}
 	return path

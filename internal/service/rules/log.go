@@ -63,7 +63,7 @@ type logged struct {
 // Add records a violation.
 func (l *Log) Add(repo *cluster.Repo, v Violation) {
 	outcome := v.Outcome()
-	v.Ref, v.User, v.Message = redact(v.Ref), redact(v.User), redact(v.Message)
+	v.Ref, v.User, v.Message = Redact(v.Ref), Redact(v.User), Redact(v.Message)
 	violations.WithLabelValues(v.Rule, string(v.Kind), outcome).Inc()
 	slog.Info("an update broke a rule", "outcome", outcome, "repo", repo.Name, "ref", v.Ref, "credential", v.Credential, "user", v.User, "why", v.Message)
 	if l == nil {

@@ -80,7 +80,7 @@ func TestEachFormatIsFoundWhereverItStands(t *testing.T) {
 				t.Errorf("in %q, %s was taken for %q", form, name, found.name)
 			}
 		}
-		if shown := redact("a/" + text); strings.Contains(shown, text[len(text)-12:]) {
+		if shown := Redact("a/" + text); strings.Contains(shown, text[len(text)-12:]) {
 			t.Errorf("%s is still shown in %q", name, shown)
 		}
 	}
@@ -269,7 +269,7 @@ func FuzzOutsideBytes(f *testing.F) {
 		if (&signers{}).fault(object.ID{1}, []byte(text)) == "" {
 			t.Error("a commit is signed by no one's key")
 		}
-		if len(redact(text)) != len(text) {
+		if len(Redact(text)) != len(text) {
 			t.Error("redaction has lost some text")
 		}
 	})

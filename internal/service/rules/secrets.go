@@ -169,8 +169,8 @@ func isPlaceholder(text []byte) bool {
 	return distinct < minDistinctBytes || bytes.HasSuffix(text, []byte("EXAMPLE"))
 }
 
-// redact returns some text without its secrets.
-func redact(text string) string {
+// Redact returns some text without its secrets.
+func Redact(text string) string {
 	data := []byte(text)
 	for from := 0; ; {
 		found, _ := findSecret(context.Background(), data, from) // It has no budget to spend.

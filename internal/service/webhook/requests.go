@@ -44,8 +44,8 @@ type requests struct {
 	born       time.Time
 
 	mu sync.Mutex
-	// busy has the refs with a request under way, and resting those whose last one failed.
-	busy    map[refKey]bool
+	// busy has the refs with a request under way, and since when. resting has those whose last one failed.
+	busy    map[refKey]time.Time
 	resting map[refKey]rest
 	// ended has the events that need no other attempt and are still stored.
 	ended map[event]ending
@@ -53,6 +53,8 @@ type requests struct {
 	turn       int
 	passedOver bool
 	backoff    backoff
+	// tookNewest says that the last first try went out of order.
+	tookNewest bool
 	// recovering says that the last retry succeeded.
 	recovering bool
 	// lagged is when the receiver last took an event, if that was after over saveEvery.
@@ -84,7 +86,7 @@ type rest struct {
 func newRequests(box outbox) requests {
 	return requests{
 		firstTries: newWindow(box.firstWindow()), retries: semaphore.NewWeighted(refsAtOnce), born: time.Now(),
-		busy: map[refKey]bool{}, resting: map[refKey]rest{}, ended: map[event]ending{},
+		busy: map[refKey]time.Time{}, resting: map[refKey]rest{}, ended: map[event]ending{},
 	}
 }
 
@@ -96,7 +98,7 @@ func (r *requests) due(events []event, held map[refKey]bool) (firstTries, retrie
 	byRef := map[refKey][]event{}
 	for _, e := range events {
 		ref := keyOf(e)
-		if mustWait := held[ref] || r.busy[ref]; mustWait || r.hasEnded(e) {
+		if mustWait := held[ref] || !r.busy[ref].IsZero(); mustWait || r.hasEnded(e) {
 			continue
 		}
 		if byRef[ref] == nil {
@@ -224,8 +226,10 @@ func (s *sender) sendPage(ctx context.Context, repo *cluster.Repo, hook *cluster
 			awaited = append(awaited, done)
 		}
 	}
-	for ; len(firstTries) > 0 && s.firstTries.Acquire(patience, 1) == nil; firstTries = firstTries[1:] {
-		awaited = append(awaited, s.sendRef(ctx, repo, hook, firstTries[0], s.firstTries))
+	for len(firstTries) > 0 && s.firstTries.Acquire(patience, 1) == nil {
+		var next []event
+		next, firstTries = s.takeFirstTry(firstTries)
+		awaited = append(awaited, s.sendRef(ctx, repo, hook, next, s.firstTries))
 	}
 	for len(retries) > 0 && s.isRecovering() {
 		if s.retries.Acquire(patience, 1) != nil {
@@ -242,6 +246,20 @@ func (s *sender) sendPage(ctx context.Context, repo *cluster.Repo, hook *cluster
 		case <-patience.Done():
 		}
 	}
+}
+
+// takeFirstTry takes the oldest ref. But while a request hangs, so may all that came with it, and the newest has every other turn.
+func (r *requests) takeFirstTry(due [][]event) (next []event, rest [][]event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	hangs := false
+	for _, began := range r.busy {
+		hangs = hangs || time.Since(began) >= saveEvery
+	}
+	if r.tookNewest = hangs && !r.tookNewest; r.tookNewest {
+		return due[len(due)-1], due[:len(due)-1]
+	}
+	return due[0], due[1:]
 }
 
 // places are those for first tries, or those for retries.
@@ -280,7 +298,7 @@ func (r *requests) setBusy(ref refKey, busy bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if busy {
-		r.busy[ref] = true
+		r.busy[ref] = time.Now()
 	} else {
 		delete(r.busy, ref)
 	}
@@ -315,7 +333,7 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 		s.backoff.window = min(s.backoff.window+1, refsAtOnce)
 	}
 	if isWanted && !timedOut {
-		s.firstTries.answered(time.Since(began))
+		s.firstTries.answered(time.Since(began), err == nil)
 	}
 	var count Account
 	switch {

@@ -44,12 +44,12 @@ func (w *window) release() {
 	}
 }
 
-// answered is told how long the receiver took over a request.
-func (w *window) answered(took time.Duration) {
+// answered is told how long the receiver took over a request. A failure can be far quicker than any delivery.
+func (w *window) answered(took time.Duration, delivered bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	isPrompt, isLate := took <= max(saveEvery/2, w.quickest*9/8), took > max(saveEvery, w.quickest*3/2)
-	if w.quickest == 0 || took < w.quickest {
+	if isQuickest := w.quickest == 0 || took < w.quickest; delivered && isQuickest {
 		w.quickest = took
 	}
 	switch {

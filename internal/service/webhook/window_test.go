@@ -3,6 +3,7 @@ package webhook
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -32,7 +33,7 @@ func TestAWindowWidensOnlyWhileTheReceiverKeepsUp(t *testing.T) {
 			} else if w.TryAcquire(1) {
 				open++
 			}
-			w.answered(took)
+			w.answered(took, true)
 			w.Release(1)
 			open--
 		}
@@ -58,5 +59,37 @@ func TestABurstBeginsWithAFewRequests(t *testing.T) {
 	defer s.mu.Unlock()
 	if most := minWindow * int(1+time.Since(began)/saveEvery); len(s.busy) > most {
 		t.Errorf("%d requests are open at once, want up to %d", len(s.busy), most)
+	}
+}
+
+func TestARefusedConnectionDoesNotMakeASlowReceiverSeemLate(t *testing.T) {
+	w := newWindow(minWindow + 2)
+	w.answered(time.Microsecond, false)
+	for range 3 {
+		w.answered(5*time.Second, true)
+	}
+	if w.size <= minWindow {
+		t.Errorf("the window has shrunk to %d", w.size)
+	}
+}
+
+func TestANewRefDoesNotWaitForEachOlderOneThatHangs(t *testing.T) {
+	const hanging = 24
+	var tries atomic.Int32
+	triedBefore := make(chan int32, 1)
+	o := newOutbox(t, func(ctx context.Context, action string) int {
+		if action == "sound0" {
+			triedBefore <- tries.Load()
+		} else {
+			tries.Add(1)
+			<-ctx.Done()
+		}
+		return http.StatusOK
+	})
+	o.add("", hanging)
+	o.add("sound", 1)
+	o.start()
+	if before := <-triedBefore; before > hanging*3/4 {
+		t.Errorf("it came after %d requests that hang", before)
 	}
 }
