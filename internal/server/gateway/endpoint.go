@@ -102,6 +102,7 @@ func (g *Gateway) serveEndpoint(w http.ResponseWriter, r *http.Request, e Endpoi
 	defer c.releaseMemory()
 	c.proof, c.traceparent = e.Proof, r.Header.Get("Traceparent")
 	c.noteProxy(r.Header["X-Forwarded-For"]...)
+	c.noteSharing(r)
 	w.Header().Set("X-Request-Id", c.ID)
 	answer := &vettedAnswer{ResponseWriter: w, call: c}
 	problem := g.wrap(r.Context(), c, identify, func(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"coppice.dev/coppice/internal/support/admit"
 )
@@ -42,4 +43,18 @@ func HTTP2Connections() int {
 	http2.mu.Lock()
 	defer http2.mu.Unlock()
 	return len(http2.open)
+}
+
+// SupposePause has the process take itself to be waking from one. It must have a connection of HTTP/2.
+func SupposePause(length time.Duration) {
+	http2.mu.Lock()
+	defer http2.mu.Unlock()
+	*http2.pauses = pauses{from: time.Now().Add(-length), until: time.Now().Add(length), looked: time.Now().Add(length)}
+}
+
+// ForgetPauses undoes that.
+func ForgetPauses() {
+	http2.mu.Lock()
+	defer http2.mu.Unlock()
+	*http2.pauses = pauses{looked: time.Now()}
 }

@@ -95,6 +95,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	defer x.close()
 	call := x.Call
 	call.noteOffloaded(w)
+	call.noteSharing(r)
 	call.noteProxy(r.Header["X-Forwarded-For"]...)
 	call.traceparent = field(r, "Traceparent")
 	call.bodyBytes = min(max(r.ContentLength, 0), freeBufferedBytes)

@@ -7,9 +7,11 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/support/express"
 	"coppice.dev/coppice/internal/support/lobby"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // HTTP/2 is for clients that speak nothing else, as some proxies do. It gains Git nothing, costs more, and makes some
@@ -29,6 +31,8 @@ var http2 = &http2Connections{open: map[net.Conn]*lobby.Seat{}}
 type http2Connections struct {
 	mu   sync.Mutex
 	open map[net.Conn]*lobby.Seat
+	// pauses is nil unless the process is watching for those, as it does while any connection is open.
+	pauses *pauses
 }
 
 // admit fails a handshake that needs a place and gets none. A client keeps its place until its connection closes.
@@ -42,7 +46,31 @@ func (c *http2Connections) admit(hello *tls.ClientHelloInfo) (unchanged *tls.Con
 		return nil, errors.New("there are too many connections of HTTP/2")
 	}
 	c.open[express.Socket(hello.Conn)] = lobby.SeatOf(hello.Context())
+	if c.pauses == nil {
+		c.pauses = &pauses{looked: time.Now()}
+		panics.AfterFunc(lookEvery, c.lookForPause)
+	}
 	return unchanged, nil
+}
+
+func (c *http2Connections) lookForPause() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.open) == 0 {
+		c.pauses = nil
+		return
+	}
+	c.pauses.leadAt(time.Now())
+	panics.AfterFunc(lookEvery, c.lookForPause)
+}
+
+func (c *http2Connections) leadAt(now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pauses == nil {
+		return 0
+	}
+	return c.pauses.leadAt(now)
 }
 
 // makeRoom frees a place by the lobby's rule, and reports whether it could.
