@@ -2,12 +2,15 @@ package rules
 
 import (
 	"bytes"
+	"context"
 	"unicode"
+
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 const (
-	// keyWorkBytes is the work of looking for one key's body.
-	keyWorkBytes = 32 * maxSecretBytes
+	// keyWorkPerByte is the work of reading a key's body, and maxKeyBytes how far its last line is sought (I7).
+	keyWorkPerByte, maxKeyBytes = 32, 1 << 20
 	// maxKeyGapBytes is how many letters and digits may come before a key's base64, in its headers or in a program's strings.
 	maxKeyGapBytes = 400
 	// A run of base64 is one of a key's lines from minLineBytes. Tools write lines of at least usualLineBytes.
@@ -16,14 +19,32 @@ const (
 	essenceBytes = 512
 )
 
-// keyBody cuts what follows a key's first line at the key's end.
-func keyBody(text []byte) []byte {
-	text, _, _ = bytes.Cut(text, []byte("-----"))
-	text, _, _ = bytes.Cut(text, []byte("Private-MAC"))
-	return text
+// findKey takes what follows a key's first line. It returns the beginning of the body, and all of its base64, or nil if it has none.
+// One block of OpenPGP may gain a key behind the old ones. Where no last line says how far a key runs, only its beginning counts.
+func findKey(ctx context.Context, text []byte, isPuTTY bool) (head, essence []byte, _ error) {
+	if err := budget.Work(ctx, keyWorkPerByte*maxSecretBytes); err != nil {
+		return nil, nil, err
+	}
+	head, hasEnded := keyBody(text[:min(len(text), maxSecretBytes)])
+	if essence = keyEssence(head, isPuTTY); essence == nil || hasEnded {
+		return head, essence, nil
+	}
+	searched := text[:min(len(text), maxKeyBytes)]
+	body, hasEnded := keyBody(searched)
+	if !hasEnded {
+		return head, essence[:min(len(essence), essenceBytes)], budget.Work(ctx, len(searched))
+	}
+	return head, keyEssence(body, isPuTTY), budget.Work(ctx, keyWorkPerByte*len(body))
 }
 
-// keyEssence returns the beginning of a key's base64, or nil if the body has none, as when a program only names the first line.
+// keyBody cuts what follows a key's first line at the key's end, if that is there.
+func keyBody(text []byte) (body []byte, hasEnded bool) {
+	body, _, _ = bytes.Cut(text, []byte("-----"))
+	body, _, _ = bytes.Cut(body, []byte("Private-MAC"))
+	return body, len(body) < len(text)
+}
+
+// keyEssence returns a key's base64, or nil if the body has none, as when a program only names the first line.
 // A line must follow that at once, or else be too random for a name or a link. PuTTY's first line is telling enough by itself.
 func keyEssence(body []byte, isPuTTY bool) (essence []byte) {
 	body = escapes.ReplaceAll(bytes.ReplaceAll(body, []byte(`\/`), []byte("/")), []byte("\n"))
@@ -40,7 +61,7 @@ func keyEssence(body []byte, isPuTTY bool) (essence []byte) {
 	if !isKey {
 		return nil
 	}
-	return essence[:min(len(essence), essenceBytes)]
+	return essence
 }
 
 // looksRandom goes by capitals, which are two fifths of base64.

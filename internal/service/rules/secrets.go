@@ -113,7 +113,11 @@ func findSecret(ctx context.Context, data []byte, from int) (secret, error) {
 		}
 		for _, start := range s.starts[trigram] {
 			at := from + i - 2
-			if !bytes.HasPrefix(data[at:], start.text) || !beginsWord(data, at) {
+			if !bytes.HasPrefix(data[at:], start.text) {
+				continue
+			}
+			leastBytes, mayBegin := leastLength(data, at)
+			if !mayBegin {
 				continue
 			}
 			if err := budget.Work(ctx, maxSecretBytes); err != nil {
@@ -125,13 +129,16 @@ func findSecret(ctx context.Context, data []byte, from int) (secret, error) {
 				continue
 			}
 			end := at + len(start.text) + ends[len(ends)-1]
+			if end-at < leastBytes {
+				continue
+			}
 			found := secret{name: start.name, text: data[at:end], essence: data[at+len(start.text) : end], at: at}
 			if start.name == privateKey {
-				if err := budget.Work(ctx, keyWorkBytes); err != nil {
+				body, essence, err := findKey(ctx, data[end:], data[at] != '-')
+				if err != nil {
 					return secret{}, err
 				}
-				body := keyBody(data[end:min(len(data), end+maxSecretBytes)])
-				found.text, found.essence = data[at:end+len(body)], keyEssence(body, data[at] != '-')
+				found.text, found.essence = data[at:end+len(body)], essence
 			}
 			if !isPlaceholder(found.essence) {
 				return found, nil
@@ -148,6 +155,16 @@ var (
 	escapes    = regexp.MustCompile(escape)
 	escapeEnds = regexp.MustCompile(escape + `$`)
 )
+
+// leastLength says whether a secret may begin somewhere, and how long it must then be. In a compiled file, a string may follow its
+// length, which looks like a letter or a digit. As for Git, a file is binary if it has an early NUL.
+func leastLength(data []byte, at int) (length int, mayBegin bool) {
+	const sniffedBytes = 8000
+	if beginsWord(data, at) {
+		return 0, true
+	}
+	return int(data[at-1]), bytes.IndexByte(data[:min(len(data), sniffedBytes)], 0) >= 0
+}
 
 // beginsWord is false in the middle of a name or of base64, where a format's start turns up by chance.
 func beginsWord(data []byte, at int) bool {

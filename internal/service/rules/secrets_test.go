@@ -86,3 +86,24 @@ func TestEveryKindOfCoppiceTokenIsFoundWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatFollowsAnOldOneInItsBlockIsNew(t *testing.T) {
+	for _, size := range []int{600, 5000} {
+		old, longer := firstSecret(t, strings.Join(madeUpKey(1, size), "\n")), firstSecret(t, strings.Join(madeUpKey(1, size+300), "\n"))
+		if bytes.Equal(old.essence, longer.essence) {
+			t.Errorf("what follows %d bytes is not seen", size)
+		}
+	}
+}
+
+func TestATokenThatFollowsItsLengthInACompiledFileIsFound(t *testing.T) {
+	for _, token := range []string{"sk-ant-" + "api03-" + fake(mixed, 95), "xoxb-" + "123456789012-" + fake(mixed, 38)} {
+		stored := fmt.Sprintf("z%c%sN)", len(token), token)
+		if firstSecret(t, "\x00"+stored).name == "" || firstSecret(t, stored).name != "" {
+			t.Errorf("%q is missed in a binary file, or found in a name", stored)
+		}
+	}
+	if found := firstSecret(t, "\x00highs_"+fake(hexDigits, 40)); found.name != "" {
+		t.Errorf("a symbol was taken for %s", found.name)
+	}
+}
