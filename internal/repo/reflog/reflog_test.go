@@ -160,6 +160,18 @@ func (o overtaken) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version
 	return o.Store.Swap(ctx, txn)
 }
 
+// leaveNoTombstone makes the last deletion one of release 0.5, which a slow creation does not notice.
+func (w *world) leaveNoTombstone() {
+	for pin, err := range w.Store.RefDB.Pins(w.t.Context(), w.Repo.ID, topic) {
+		if err == nil && pin.IsTombstone() {
+			err = w.Store.RefDB.Remove(w.t.Context(), pin)
+		}
+		if err != nil {
+			w.t.Fatal(err)
+		}
+	}
+}
+
 func TestACreationIsLoggedAfterALifeOfTheRefThatOvertookIt(t *testing.T) {
 	w := newWorld(t)
 	remove := func() {
@@ -167,7 +179,7 @@ func TestACreationIsLoggedAfterALifeOfTheRefThatOvertookIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	slow := w.Gateway(overtaken{w.Refs, func() { w.toggle(20); remove() }}, w.Packs)
+	slow := w.Gateway(overtaken{w.Refs, func() { w.toggle(20); remove(); w.leaveNoTombstone() }}, w.Packs)
 	if err := slow.Pusher.Push(t.Context(), w.Request(topic, object.ID{}, w.tips[1], nil))[0].Err; err != nil {
 		t.Fatal(err)
 	}
@@ -187,6 +199,7 @@ func TestPagesOfAnArchivedLogKeepALifeOfTheRefThatOvertookItsCreation(t *testing
 			if err := w.move(w.Cluster, object.ID{}); err != nil {
 				t.Fatal(err)
 			}
+			w.leaveNoTombstone()
 			w.archive(topic)
 			time.Sleep(10 * time.Minute) // so that the next life is archived in another pack
 		}}, w.Packs)
