@@ -147,7 +147,9 @@ func (w *world) reclaim(ref string) {
 	for hold, err := range w.Store.RefDB.Pins(w.t.Context(), w.Repo.ID, ref) {
 		step := refstore.Step{Key: must(hold, err).Key, Expect: hold.Version, Delete: true}
 		must(w.Refs.Swap(w.t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
-		w.Store.RefDB.Forget(w.Repo.ID, hold.Line.Name)
+		if !hold.IsTombstone() {
+			w.Store.RefDB.Forget(w.Repo.ID, hold.Line.Name)
+		}
 	}
 }
 
