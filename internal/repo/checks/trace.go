@@ -172,6 +172,15 @@ func (q *Queue) StillParts(ctx context.Context, parts []object.ID) ([]object.ID,
 	return parts, err
 }
 
+// OwnParts returns those of some of a change's Commits that are parts of it, by the name that it has.
+func (q *Queue) OwnParts(ctx context.Context, c *Change, commits []object.ID) ([]object.ID, error) {
+	pasts, err := q.readPasts(ctx, commits)
+	return slices.DeleteFunc(slices.Clone(commits), func(id object.ID) bool {
+		p := pasts[id]
+		return p.first == nil || p.first.Name != c.nameKey() || len(p.asTip) > 0
+	}), err
+}
+
 // setParts leaves out a part that has become a tip, and with it those beneath, which are now that change's.
 func (c *Change) setParts(pasts map[object.ID]*past) {
 	c.Parts = map[string][]object.ID{}

@@ -59,6 +59,24 @@ func (s *versionSurvey) refuseStalePart(ctx context.Context, sharing []*checks.C
 	return nil
 }
 
+// refuseLandedPart refuses a new version that leaves out a part of the old one which a stack has landed, unless it is built on that.
+func (s *versionSurvey) refuseLandedPart(ctx context.Context, old *checks.Change) error {
+	if old.Name == "" || old.Name != s.record.Name {
+		return nil
+	}
+	isKept := func(id object.ID) bool { return id == old.Commit || slices.Contains(s.record.Commits, id) }
+	parts, err := s.queue.OwnParts(ctx, old, slices.DeleteFunc(slices.Clone(old.Commits), isKept))
+	if err != nil {
+		return err
+	}
+	for _, id := range parts {
+		if _, err := s.hasLanded(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // landedWholes returns what has last landed under the names of the changes that the push has parts of.
 func (r *revision) landedWholes(ctx context.Context) (checks.Versions, error) {
 	if r.merged == nil || len(r.record.Parts) == 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -118,4 +119,23 @@ func (s *checkedSite) between(work func(), write int, other func()) {
 		return apply()
 	}})
 	work()
+}
+
+func TestItIsTooLateToReplaceAPartThatAStackHasLanded(t *testing.T) {
+	s, ann := newStrictSite(t), writer("ann")
+	buggy := s.git.Commit(files{"bug": "x"}, s.first)
+	old, stacked := s.git.Commit(files{"test": "x"}, buggy), s.git.Commit(files{"next": "x"}, buggy)
+	s.must(s.queueAs(ann, old, "first").Err)
+	s.must(s.queueAs(ann, stacked, "second").Err)
+	s.approveAs("dev", buggy, stacked)
+	s.landAllItCan()
+	s.wantEnd(stacked, checks.Landed, "")
+
+	fixed := s.git.Commit(files{"test": "x"}, s.git.Commit(files{"fix": "x"}, s.first))
+	wantRefusal(t, s.queueAs(ann, fixed, "first"), "too late to replace")
+	s.wantEnd(old, checks.Waiting, "")
+	for _, base := range []object.ID{buggy, stacked} {
+		s.must(s.queueAs(ann, s.git.Commit(files{"test": "y"}, base), "first").Err)
+	}
+	s.wantEnd(old, checks.Dropped, checks.Replaced)
 }

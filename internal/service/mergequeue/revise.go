@@ -252,6 +252,9 @@ func (s *versionSurvey) sort(ctx context.Context, sharing []*checks.Change) erro
 			return &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf("another version, in %s, was queued while this push waited; "+
 				"push again if this one is to replace that", c.Commit)}
 		case mayReplace:
+			if err := s.refuseLandedPart(ctx, c); err != nil {
+				return err
+			}
 			s.outdated = append(s.outdated, c)
 		default:
 			s.others = append(s.others, c)
