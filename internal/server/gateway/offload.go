@@ -112,7 +112,7 @@ func isWorthOffloading(r *http.Request, route route) bool {
 // fetch cost less than a call, and a push's advertisement more.
 func (g *Gateway) offloadsOpening(service, credential string) bool {
 	if service == servicePush {
-		return !g.admission.node.HasBacklog(struct{}{})
+		return g.admission.node.Waiting(struct{}{}) == 0
 	}
 	return g.admission.overload.StageOf(credential) == admit.Surplus
 }

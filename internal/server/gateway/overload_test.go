@@ -42,8 +42,11 @@ func (f *fetches) String() string {
 	return fmt.Sprintf("%d served within %v, %d shed, %d refused later", len(f.waits), f.longest(), f.shed, f.refusedLater)
 }
 
+// offer begins so many fetches in each of some seconds: evenly, or in batches.
+type offer func(rate, seconds int, batch ...int) *fetches
+
 // onFullShards gives a test a way to offer fetches, of which the shards can serve peak in a second. It checks them when all have ended.
-func onFullShards(t *testing.T, peak int, trip time.Duration, play func(offer func(rate, seconds int) *fetches) (check func())) {
+func onFullShards(t *testing.T, peak int, trip time.Duration, play func(offer offer) (check func())) {
 	shards := new(fullShards)
 	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
 		shards.Store = c.Refs
@@ -55,9 +58,10 @@ func onFullShards(t *testing.T, peak int, trip time.Duration, play func(offer fu
 		var mu sync.Mutex
 		var crowd sync.WaitGroup
 		users := 0
-		check := play(func(rate, seconds int) *fetches {
+		check := play(func(rate, seconds int, batch ...int) *fetches {
 			f := new(fetches)
-			for range rate * seconds {
+			size := append(batch, 1)[0]
+			for i := range rate * seconds {
 				users++
 				user, began := fmt.Sprint(users), time.Now()
 				crowd.Go(func() {
@@ -73,7 +77,9 @@ func onFullShards(t *testing.T, peak int, trip time.Duration, play func(offer fu
 						f.waits = append(f.waits, time.Since(began))
 					}
 				})
-				time.Sleep(time.Second / time.Duration(rate))
+				if (i+1)%size == 0 {
+					time.Sleep(time.Duration(size) * time.Second / time.Duration(rate))
+				}
 			}
 			return f
 		})
@@ -84,7 +90,7 @@ func onFullShards(t *testing.T, peak int, trip time.Duration, play func(offer fu
 
 func TestAtTwiceThePeakThoseWhoAreServedDoNotWaitAtTheShards(t *testing.T) {
 	const peak = 500
-	onFullShards(t, peak, 0, func(offer func(rate, seconds int) *fetches) func() {
+	onFullShards(t, peak, 0, func(offer offer) func() {
 		onset, _, steady := offer(2*peak, 5), offer(2*peak, 3), offer(2*peak, 2)
 		_, after := offer(peak*7/10, 2), offer(peak*7/10, 1)
 		return func() {
@@ -104,11 +110,24 @@ func TestAtTwiceThePeakThoseWhoAreServedDoNotWaitAtTheShards(t *testing.T) {
 
 func TestAnOverloadOfDistantShardsEndsWithItsCause(t *testing.T) {
 	const peak, trip = 500, 400 * time.Millisecond
-	onFullShards(t, peak, trip, func(offer func(rate, seconds int) *fetches) func() {
+	onFullShards(t, peak, trip, func(offer offer) func() {
 		surge := offer(2*peak, 6)
 		_, after := offer(peak*7/10, 9), offer(peak*7/10, 2)
 		return func() {
 			if surge.shed == 0 || after.shed > 0 || after.longest() > trip+10*time.Millisecond {
+				t.Errorf("in the overload %v; and afterwards %v", surge, after)
+			}
+		}
+	})
+}
+
+func TestAnOverloadEndsThoughItsCredentialGoesOnInBursts(t *testing.T) {
+	const peak, rate = 500, 400
+	onFullShards(t, peak, 0, func(offer offer) func() {
+		surge := offer(2*peak, 5)
+		_, after := offer(rate, 4, rate), offer(rate, 2, rate)
+		return func() {
+			if surge.shed == 0 || after.shed > 0 {
 				t.Errorf("in the overload %v; and afterwards %v", surge, after)
 			}
 		}

@@ -45,6 +45,7 @@ func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work
 		if err := identify(); err != nil {
 			return err
 		}
+		ctx := g.admission.overload.WithPatience(ctx, c.Who.ID)
 		if err := g.admit(ctx, c); err != nil {
 			return err
 		}

@@ -338,3 +338,33 @@ func TestNewWorkIsShedForABacklogInSubqueues(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyACrowdWaitsOutItsRests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const work, rest = time.Millisecond, time.Second
+		queue := NewCappedQueue("test", New, 1, 1, 100)
+		use := func(credential string) time.Duration {
+			began := time.Now()
+			leave, err := queue.EnterToRest(t.Context(), Caller{Credential: credential})
+			if err != nil {
+				t.Error(err)
+				return 0
+			}
+			time.Sleep(work)
+			leave(rest)
+			return time.Since(began)
+		}
+		var crowd sync.WaitGroup
+		began := time.Now()
+		for range restingCrowd + 3 {
+			crowd.Go(func() { use("crowd") })
+		}
+		time.Sleep(rest / 2)
+		if first, second := use("alone"), use("alone"); first+second > 2*work {
+			t.Errorf("one who is alone took %v and %v", first, second)
+		}
+		if crowd.Wait(); time.Since(began) < 3*rest {
+			t.Errorf("the crowd took only %v", time.Since(began))
+		}
+	})
+}

@@ -106,10 +106,7 @@ func (g *Gate) NoteTurnedAway(credential string) {
 // Busy reports whether any client waits for a core.
 func (g *Gate) Busy() bool { return waiters(g.requests)+waiters(g.handshakes)+waiters(g.long) > 0 }
 
-func waiters(turns *Queues[struct{}]) (count int) {
-	turns.with(struct{}{}, func(at *queue) { count = at.waiting.len })
-	return count
-}
+func waiters(turns *Queues[struct{}]) int { return turns.Waiting(struct{}{}) }
 
 // Yield holds background work back while clients wait for cores, but only for a moment.
 func Yield(ctx context.Context) {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -35,7 +36,9 @@ type Overload struct {
 // demand is one credential's.
 type demand struct {
 	isSurplus bool
-	underWay  atomic.Int64
+	// shedAt is when it was last shed, or began to ask too much.
+	shedAt   time.Time
+	underWay atomic.Int64
 	// These are of the span that began then.
 	began                       time.Time
 	commands, shed, wasUnderWay int64
@@ -62,7 +65,7 @@ func (o *Overload) NoteShed(credential string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	d := o.demandOf(credential)
-	d.shed++
+	d.shed, d.shedAt = d.shed+1, time.Now()
 	o.set(d, true)
 }
 
@@ -79,7 +82,28 @@ func (o *Overload) StageOf(credential string) Stage {
 	return New
 }
 
+type unshedKey struct{}
+
+// WithPatience returns the context for a credential's next command. If that is Surplus, it may wait longer by as long as none has
+// been shed. In an overload that is no time at all. But bursts with pauses between them are then served whole, and so end it.
+func (o *Overload) WithPatience(ctx context.Context, credential string) context.Context {
+	if !o.lasts() {
+		return ctx
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return context.WithValue(ctx, unshedKey{}, time.Since(o.demandOf(credential).shedAt))
+}
+
+func surplusWait(ctx context.Context) time.Duration {
+	unshed, _ := ctx.Value(unshedKey{}).(time.Duration)
+	return standingWait + min(unshed, trendSpan)
+}
+
 func (o *Overload) set(d *demand, isSurplus bool) {
+	if isSurplus && !d.isSurplus {
+		d.shedAt = time.Now()
+	}
 	if d.isSurplus = isSurplus; isSurplus {
 		o.until.Store(d.began.Add(2 * trendSpan).UnixNano())
 	}

@@ -171,10 +171,10 @@ func (l *Queues[K]) TryEnter(key K, who Caller, stage Stage) (leave func()) {
 	return nil
 }
 
-// HasBacklog reports whether anyone waits for a key's permits.
-func (l *Queues[K]) HasBacklog(key K) (has bool) {
-	l.with(key, func(at *queue) { has = at.waiting.len > 0 })
-	return has
+// Waiting counts those who wait for a key's permits.
+func (l *Queues[K]) Waiting(key K) (count int) {
+	l.with(key, func(at *queue) { count = at.waiting.len })
+	return count
 }
 
 func (l *Queues[K]) leaver(key K, who Caller, from pool, stage Stage) func() {
@@ -257,7 +257,7 @@ func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter) er
 	case Download:
 		patience = maxDownloadWait
 	case Surplus:
-		patience, why = standingWait, ErrShed
+		patience, why = surplusWait(ctx), ErrShed
 	}
 	timer := time.NewTimer(patience)
 	defer timer.Stop()

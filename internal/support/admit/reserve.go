@@ -1,6 +1,9 @@
 package admit
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Fair queueing is not enough against a caller whose requests are slow to finish: once they hold every permit, the
 // others wait for one of those requests to end. So a wide queue keeps a reserve of permits. It opens while one
@@ -73,6 +76,8 @@ func (s *reserve) isOpenTo(who Caller, queuePermits int) bool {
 	return s.inUse < open
 }
 
+const restingCrowd = 8
+
 // A CappedQueue is for long work, and has too few permits to keep a reserve. Instead it caps how many of them one
 // credential may hold.
 type CappedQueue struct {
@@ -89,6 +94,16 @@ func NewCappedQueue(name string, stage Stage, permits, credentialPermits, maxWai
 
 // Enter waits for a permit. Unless it fails, the caller must call leave, once.
 func (s *CappedQueue) Enter(ctx context.Context, who Caller) (leave func(), _ error) {
+	leaveToRest, err := s.EnterToRest(ctx, who)
+	if err != nil {
+		return nil, err
+	}
+	return func() { leaveToRest(0) }, nil
+}
+
+// EnterToRest is Enter, but the credential gets its permit back only after a rest. Others may have it meanwhile.
+// The rest is for a crowd: it is shorter if fewer than restingCrowd of the credential wait, and none if no one does.
+func (s *CappedQueue) EnterToRest(ctx context.Context, who Caller) (leave func(rest time.Duration), _ error) {
 	leaveOwn, err := s.each.Enter(ctx, who.Credential, who, s.stage)
 	if err != nil {
 		return nil, err
@@ -98,8 +113,12 @@ func (s *CappedQueue) Enter(ctx context.Context, who Caller) (leave func(), _ er
 		leaveOwn()
 		return nil, err
 	}
-	return func() {
+	return func(rest time.Duration) {
 		leaveAll()
-		leaveOwn()
+		if rest = rest * time.Duration(min(s.each.Waiting(who.Credential), restingCrowd)) / restingCrowd; rest > 0 {
+			time.AfterFunc(rest, leaveOwn)
+		} else {
+			leaveOwn()
+		}
 	}, nil
 }

@@ -232,7 +232,7 @@ func (c *Client) serveAllLabelled(ctx context.Context, body []byte) ([]byte, err
 		if err != nil {
 			return nil, err
 		}
-		defer leave()
+		defer leave(0)
 	}
 	found, err := c.labelledAtShards(ctx, q, c.roundRest())
 	return c.relayReply((&proto.Page{Labelled: [][]refstore.Labelled{found}}).Fields), err

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/trace"
 )
@@ -32,6 +33,9 @@ const (
 	maxSmallLimit, longQueries, maxLongWaiting = 512, 4, 4096
 	// labelledBytes is about the memory that a listing takes for each ref, beside its name and its record.
 	labelledBytes = 384
+	// Each ref that is listed takes about 4 µs of a core, here and at its shard, in steps that no gate divides. So a credential with a crowd
+	// rests after a long query, for restPerRef over the cores. It then takes about a tenth of them, however often it asks.
+	restPerRef = 80 * time.Microsecond
 )
 
 // labelCall is one caller's query, which waits to share a trip with others.
@@ -98,8 +102,12 @@ func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstor
 	if err != nil {
 		return nil, err
 	}
-	defer leave()
+	var rest time.Duration
+	defer func() { leave(rest) }()
 	found, short := c.labelled(ctx, q, budget.CallerOf(ctx))
+	if isUpkeep := budget.CallerOf(ctx).Credential == ""; !isUpkeep {
+		rest = time.Duration(len(found)) * restPerRef / time.Duration(cores.Count)
+	}
 	bytes := 0
 	for _, ref := range found {
 		bytes += labelledBytes + 2*len(ref.Key.Name) + len(ref.Value)
@@ -111,8 +119,8 @@ func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstor
 }
 
 // awaitTurn calls it an overload, and no outage, if a long query's time runs out in the queue.
-func awaitTurn(ctx context.Context, queue *admit.CappedQueue, who admit.Caller) (leave func(), err error) {
-	if leave, err = queue.Enter(ctx, who); errors.Is(err, context.DeadlineExceeded) {
+func awaitTurn(ctx context.Context, queue *admit.CappedQueue, who admit.Caller) (leave func(rest time.Duration), err error) {
+	if leave, err = queue.EnterToRest(ctx, who); errors.Is(err, context.DeadlineExceeded) {
 		err = admit.ErrOverloaded
 	}
 	return leave, err
