@@ -42,7 +42,7 @@ func TestEveryFault(t *testing.T) {
 		t.Skip("run `make faults`")
 	}
 	// The checker shares its cores with the nodes, and a quarter of its time went in collecting its graph of objects.
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	var played bool
 	defer func() {
 		if !played {

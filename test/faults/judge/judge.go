@@ -123,7 +123,7 @@ func (j *judge) checkFaults() {
 			if f.CutOff && op.Outcome == record.OK && !op.Repeat && slices.Contains(f.Victims, op.Node) {
 				j.report("minority", "during %s, a node that was cut off acknowledged %v", f.Name, op)
 			}
-			if f.Gentle && !op.Answered() && !op.Unready && !op.Tampered {
+			if f.Gentle && !op.Answered() && !op.Unready && !op.Tampered && !j.wasOvertaken(op) {
 				j.report("gentle", "during %s, a ready node failed %v", f.Name, op)
 			}
 		}

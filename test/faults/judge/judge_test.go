@@ -170,6 +170,33 @@ func TestFaultsHaveTheirOwnRules(t *testing.T) {
 	}
 }
 
+func TestAPushIsRightlyRefusedAsLateOnlyIfItWasOvertaken(t *testing.T) {
+	const deleted, pushed = "it was deleted or forced while this request waited", "it was pushed to while this request waited"
+	for _, c := range []struct {
+		ops, text, want string
+		took            time.Duration
+	}{
+		{"push x - a ok; push x a - ok; &push x - b failed", deleted, "", 2 * time.Second},
+		{"push x - a ok; push x a c ok; &push x - b failed", deleted, "", 2 * time.Second},
+		{"push x - a ok; &push x a - failed", pushed, "", 2 * time.Second},
+		{"push x - a ok; push x a - ok; &push x - b failed", deleted, "gentle", time.Second},
+		{"push x - a ok; push x a - ok; &push x - b failed", "overloaded", "gentle", 2 * time.Second},
+		{"push x - a ok; push x a - ok; push x - b failed", deleted, "gentle", 2 * time.Second},
+		{"push x - a ok; push x a ac ok; &push x - b failed", deleted, "gentle", 2 * time.Second},
+		{"push x - a ok; push x a - refused; &push x - b failed", deleted, "gentle", 2 * time.Second},
+		{"push y - a ok; push y a - ok; &push x - b failed", deleted, "gentle", 2 * time.Second},
+		{"push x - a ok; push x a - failed", pushed, "gentle", 2 * time.Second},
+	} {
+		r := parse(c.ops)
+		late := r.Ops[len(r.Ops)-1]
+		late.End, late.Text = late.Start+c.took, c.text
+		r.Faults = append(r.Faults, &record.Fault{Gentle: true, End: time.Hour})
+		if got := rules(r); got != c.want {
+			t.Errorf("by %+v the rules broken are %q", c, got)
+		}
+	}
+}
+
 func TestRunInWhichAllFailedProvesNothing(t *testing.T) {
 	r := parse("push x - a ok")
 	for _, op := range r.Ops {
