@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,10 @@ const minRepairPause = 200 * time.Millisecond
 
 // slotsPerCensus are struck off the redundancy check together. A shard that has more is asked about them side by side.
 const slotsPerCensus = 256
+
+// A pass has about pagesAtOnce of the census under way, since on a busy cluster each waits behind requests, once at the shard and
+// again at the disks. Each is of a part of the slots, which has at least minPartSlots.
+const pagesAtOnce, minPartSlots = 8, 32
 
 // repairer keeps one shard's packs on enough nodes, and gives the redundancy check its word on them.
 //
@@ -115,10 +120,11 @@ type passOutcome struct {
 // What it cannot repair is left to a later scan, unless the redundancy check or a leaving node is waiting for it.
 func (r *repairer) pass(ctx context.Context) (outcome passOutcome, failure error) {
 	r.progress.reset()
-	lots := slices.Collect(slices.Chunk(r.due(r.Catalog.State()), slotsPerCensus))
+	due := r.due(r.Catalog.State())
+	lots, partSlots := slices.Collect(slices.Chunk(due, slotsPerCensus)), max(len(due)/pagesAtOnce, minPartSlots)
 	var mu sync.Mutex
 	inParallel(ctx, len(lots), lots, func(slots []cluster.Slot) {
-		part, err := r.passOver(ctx, slots)
+		part, err := r.passOver(ctx, slots, partSlots)
 		mu.Lock()
 		defer mu.Unlock()
 		outcome = passOutcome{outcome.scanned + part.scanned, outcome.advanced || part.advanced}
@@ -127,24 +133,33 @@ func (r *repairer) pass(ctx context.Context) (outcome passOutcome, failure error
 	return outcome, cmp.Or(failure, ctx.Err())
 }
 
-func (r *repairer) passOver(ctx context.Context, slots []cluster.Slot) (outcome passOutcome, _ error) {
-	var q refstore.CensusQuery
-	for _, slot := range slots {
-		q.Slots.Add(slot)
-	}
-	inv := &inventory{heard: map[cluster.NodeID]bool{}, epoch: r.Refs.Epoch()}
-	lot := &repairLot{repairer: r, copyCheck: newCopyCheck(inv, r.Catalog.State())}
-	lot.moving = lot.state.Redundancy.Moving()
-	covered, err := r.Refs.Census(ctx, r.shard, q, func(page []refstore.Holding) error {
-		lot.examine(ctx, page)
-		outcome.scanned += len(page)
-		return ctx.Err()
+// passOver takes the census of a lot in parts of a size, and then repairs and attests all of it together.
+func (r *repairer) passOver(ctx context.Context, slots []cluster.Slot, partSlots int) (outcome passOutcome, failure error) {
+	state, parts := r.Catalog.State(), slices.Collect(slices.Chunk(slots, partSlots))
+	lot, covered := r.newLot(state, maxFindings), map[cluster.Slot]refstore.Fence{}
+	var mu sync.Mutex
+	inParallel(ctx, len(parts), parts, func(slots []cluster.Slot) {
+		var q refstore.CensusQuery
+		for _, slot := range slots {
+			q.Slots.Add(slot)
+		}
+		part, scanned := r.newLot(state, max(maxFindings/len(parts), 1)), 0
+		watermarks, err := r.Refs.Census(ctx, r.shard, q, func(page []refstore.Holding) error {
+			part.examine(ctx, page)
+			scanned += len(page)
+			return ctx.Err()
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		lot.add(part)
+		maps.Copy(covered, watermarks)
+		outcome.scanned += scanned + scannedPerNode*(1+len(part.inventory.heard))
+		failure = cmp.Or(failure, err)
 	})
 	lot.repair(ctx)
-	outcome.scanned += scannedPerNode * (1 + len(inv.heard))
 	outcome.advanced = lot.repaired > 0
-	if err != nil {
-		return outcome, err
+	if failure = cmp.Or(failure, ctx.Err()); failure != nil {
+		return outcome, failure
 	}
 	outcome.advanced = lot.attest(ctx, covered) || outcome.advanced
 	return outcome, nil
@@ -154,12 +169,25 @@ func (r *repairer) passOver(ctx context.Context, slots []cluster.Slot) (outcome 
 type repairLot struct {
 	*repairer
 	*copyCheck
-	fixes    []repair
-	repaired int
+	// It makes its fixes once it has maxFixes.
+	fixes              []repair
+	maxFixes, repaired int
 	// doubtful has the slots that the redundancy check must still wait for.
 	doubtful cluster.SlotSet
 	// moving has the slots with former keepers, and unmoved those that still need them.
 	moving, unmoved cluster.SlotSet
+}
+
+func (r *repairer) newLot(state *cluster.State, maxFixes int) *repairLot {
+	inv := &inventory{heard: map[cluster.NodeID]bool{}, epoch: r.Refs.Epoch()}
+	return &repairLot{repairer: r, copyCheck: newCopyCheck(inv, state), maxFixes: maxFixes, moving: state.Redundancy.Moving()}
+}
+
+// add takes over what is left of a part, which went by the same State.
+func (lot *repairLot) add(part *repairLot) {
+	lot.fixes, lot.repaired = append(lot.fixes, part.fixes...), lot.repaired+part.repaired
+	lot.doubtful.AddAll(&part.doubtful)
+	lot.unmoved.AddAll(&part.unmoved)
 }
 
 var obstacles = map[refstore.Need]error{
@@ -199,7 +227,7 @@ func (lot *repairLot) examine(ctx context.Context, page []refstore.Holding) {
 			lot.awaitMove(h.Name)
 		}
 	}
-	if len(lot.fixes) >= maxFindings {
+	if len(lot.fixes) >= lot.maxFixes {
 		lot.repair(ctx)
 	}
 }

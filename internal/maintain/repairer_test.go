@@ -256,3 +256,42 @@ func TestThePassThatDrainsALineStrikesOffItsSlotHoweverTheCensusIsPaged(t *testi
 		t.Errorf("after %d swaps for two lines, that the check is done is %v", swaps, f.checked())
 	}
 }
+
+// asked is a store that notes the size of each census.
+type asked struct {
+	*refstore.Memory
+	sizes chan int
+}
+
+func (s asked) Census(
+	ctx context.Context, shard cluster.ShardID, q refstore.CensusQuery, visit func([]refstore.Holding) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	select {
+	case s.sizes <- q.Slots.Len():
+	case <-ctx.Done():
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAPassOverAQuarterOfTheSlotsHasEightPagesUnderWay(t *testing.T) {
+	f := newFarm(t, "abc")
+	refs := asked{f.Refs, make(chan int)}
+	f.repairer.pass(t.Context())
+	f.owner.Refs = refs
+	var due cluster.SlotSet
+	for slot := range cluster.Slot(cluster.Slots / 4) {
+		due.Add(slot)
+	}
+	f.repairer.request(due)
+	ctx, cancel := context.WithCancel(t.Context())
+	var passing sync.WaitGroup
+	defer passing.Wait()
+	defer cancel()
+	passing.Go(func() { f.repairer.pass(ctx) })
+	for range pagesAtOnce { // None of them is answered.
+		if size := <-refs.sizes; size != due.Len()/pagesAtOnce {
+			t.Fatalf("one census is of %d slots", size)
+		}
+	}
+}
