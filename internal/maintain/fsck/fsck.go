@@ -176,7 +176,9 @@ func (k *check) run(ctx context.Context) error {
 	var refs panics.Group
 	refs.SetLimit(refsPerPack * cap(k.reading))
 	defer refs.Wait() //nolint:errcheck // each ref's failure is in the tally
-	k.checkOwners(ctx)
+	var beside panics.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { k.checkOwners(ctx) })
 	var names refdb.Clashes
 	for after, size := "", firstRefsPerPage; ; size = min(2*size, maxRefsPerPage) {
 		page, err := k.page(ctx, after, size)
@@ -204,13 +206,17 @@ func (k *check) run(ctx context.Context) error {
 	}
 }
 
-// checkOwners compares the shards' tables of owners and the owners' rows with the records.
+// checkOwners compares the shards' tables of owners and the owners' rows with the records. Each of the two reads every record,
+// a page at a time, so on a busy cluster it mostly waits. Wrong tables would explain wrong rows.
 func (k *check) checkOwners(ctx context.Context) {
-	err := k.retrying(ctx, func() error { return k.objects.RefDB.CheckLabels(ctx, k.repo.ID, owners.Labels) })
-	if err == nil {
-		err = k.retrying(ctx, func() error { return owners.Check(ctx, k.objects.RefDB, k.repo.ID) })
-	}
-	if err != nil && ctx.Err() == nil {
+	var rows panics.Group
+	rows.Go(func() error {
+		return k.retrying(ctx, func() error { return owners.Check(ctx, k.objects.RefDB, k.repo.ID) })
+	})
+	err := panics.Guard(func() error {
+		return k.retrying(ctx, func() error { return k.objects.RefDB.CheckLabels(ctx, k.repo.ID, owners.Labels) })
+	})
+	if err = cmp.Or(err, rows.Wait()); err != nil && ctx.Err() == nil {
 		k.tally.fail("", err)
 	}
 }

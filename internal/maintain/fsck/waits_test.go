@@ -407,3 +407,24 @@ func TestACheckCountsItsLargeObjectsAndHoldsFewAtOnce(t *testing.T) {
 		}
 	})
 }
+
+type farOwners struct{ refstore.Store }
+
+func (s farOwners) CheckLabels(ctx context.Context, repo cluster.RepoID, labeler refstore.Labeler) error {
+	time.Sleep(trip)
+	return s.Store.CheckLabels(ctx, repo, labeler)
+}
+
+func TestTheRefsDoNotWaitForTheCheckOfTheirOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		root := client.Commit(pushtest.Files{"file": "first"})
+		c.Push(pushtest.Trunk, root, client.Pack(root))
+		c.LinesWith(root)
+		began := time.Now()
+		report := run(t, c.Gateway(farOwners{c.Refs}, farBucket{c.Packs}))
+		if trips := time.Since(began) / trip; !report.OK || trips != 1 {
+			t.Errorf("after %d trips in a row the report is %+v", trips, report)
+		}
+	})
+}
