@@ -205,6 +205,8 @@ type leased struct {
 	nearest map[line.ID]line.Position
 }
 
+type leasesBySlot map[repoSlot]leased
+
 type repoSlot struct {
 	repo cluster.RepoID
 	slot cluster.Slot
@@ -235,7 +237,7 @@ type ReadLeases struct {
 
 	db *DB
 	// sets has the leases of the slots that have been read.
-	sets map[repoSlot]leased
+	sets leasesBySlot
 	read cluster.SlotSet
 	// lapsed has the notes that were met past their time.
 	lapsed []*Record
@@ -248,7 +250,7 @@ type ReadLeases struct {
 
 // ReadLeases reads nothing until it is asked.
 func (db *DB) ReadLeases() *ReadLeases {
-	return &ReadLeases{db: db, sets: map[repoSlot]leased{}, dropped: map[LineKey]bool{}, since: time.Now()}
+	return &ReadLeases{db: db, sets: leasesBySlot{}, dropped: map[LineKey]bool{}, since: time.Now()}
 }
 
 // Keep reports whether a lease keeps a pin. After a failure it reads nothing more.
@@ -300,7 +302,7 @@ func (l *ReadLeases) mayBeOutgrown(r *Record) bool {
 
 // withdrawLapsed finds those of one reader's packs that only other readers' leases keep.
 func (l *ReadLeases) withdrawLapsed(ctx context.Context, repo cluster.RepoID, packs LeasedPacks, from *packstore.Withdrawn) {
-	names := map[Reach][]packstore.Name{}
+	names, scans := map[Reach][]packstore.Name{}, map[cluster.ShardID]leasesBySlot{}
 	for name, reach := range packs {
 		names[reach] = append(names[reach], name)
 	}
@@ -311,7 +313,7 @@ func (l *ReadLeases) withdrawLapsed(ctx context.Context, repo cluster.RepoID, pa
 		}
 		records, errs := l.db.Lines(ctx, repo, lines)
 		for i, reach := range reaches {
-			if errs[i] != nil || !l.hasLapsedAlone(ctx, records[i], reach) {
+			if errs[i] != nil || !l.hasLapsedAlone(ctx, records[i], reach, scans) {
 				continue
 			}
 			for _, name := range names[reach] {
@@ -324,12 +326,17 @@ func (l *ReadLeases) withdrawLapsed(ctx context.Context, repo cluster.RepoID, pa
 }
 
 // hasLapsedAlone reports whether a reach goes into its line's dropped history, and another reader stops short of that reach.
-// The first is rare, and the second takes a scan of every reader's leases.
-func (l *ReadLeases) hasLapsedAlone(ctx context.Context, r *Record, reach Reach) bool {
+// The second takes a scan of every reader's leases. After a recovery the first holds for most readers, so a node's share those.
+func (l *ReadLeases) hasLapsedAlone(ctx context.Context, r *Record, reach Reach, scans map[cluster.ShardID]leasesBySlot) bool {
 	if l.mayBeRead(r, reach.Position) {
 		return false
 	}
-	nearest := l.in(ctx, r.Key.Repo, refKey(r.Key.Repo, reach.Line.Ref).Slot()).nearest[reach.Line.ID]
+	slot := refKey(r.Key.Repo, reach.Line.Ref).Slot()
+	shard := l.db.catalog.State().Owners[slot]
+	if _, asked := scans[shard]; !asked {
+		scans[shard] = l.db.leases.scan(ctx, l.db, shard)
+	}
+	nearest := scans[shard][repoSlot{r.Key.Repo, slot}].nearest[reach.Line.ID]
 	return nearest != 0 && nearest < reach.Position
 }
 

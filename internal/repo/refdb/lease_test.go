@@ -77,3 +77,29 @@ func TestSlowReadersTogetherPutABoundedLoadOnAShard(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowReadersOfDroppedHistoryShareTheirScansOfTheLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readers, grace, watched = 50, 2 * time.Second, 10 * time.Second
+		c := pushtest.NewCluster(t)
+		c.SetGrace(grace)
+		must(t, move(c, topic, 1))
+		dropped := c.Record(topic)
+		_, err := c.Store.RefDB.Update(t.Context(), refdb.Update{From: dropped})
+		must(t, err)
+		shard := &leaseLoad{Store: c.Refs}
+		db := c.Gateway(shard, c.Packs).Store.RefDB
+		ctx, cancel := context.WithCancel(t.Context())
+		for range readers {
+			db.LeaseIfSlow(ctx, c.Repo.ID, func(yield func(packstore.Name, refdb.Reach) bool) {
+				yield(packstore.Name{}, refdb.Reach{Line: dropped.Line.Name, Position: 1})
+			})
+		}
+		time.Sleep(watched)
+		if scans := shard.scans.Load(); scans == 0 || scans > readers {
+			t.Errorf("%d readers made %d scans in %v", readers, scans, watched)
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}

@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 // maxSharedNotes bounds the notes that a node remembers (I7). One that is forgotten is only written again.
@@ -23,6 +24,23 @@ type leaseWriters struct {
 	renewAt *otter.Cache[noteContent, time.Time]
 	// places has a *semaphore.Weighted for each shard, so that one which is down holds up no other.
 	places sync.Map
+	// scans has a *batch.Shared[leasesBySlot] for each shard.
+	scans sync.Map
+}
+
+// A node's readers scan a shard's leases at most once in leaseScanRest, and for leaseScanTimeout at most.
+const leaseScanRest, leaseScanTimeout = time.Second / 2, time.Minute
+
+// scan returns a shard's leases, as they were at some time after the call, or only some if it fails. They must not be changed.
+func (w *leaseWriters) scan(ctx context.Context, db *DB, shard cluster.ShardID) leasesBySlot {
+	shared, _ := w.scans.LoadOrStore(shard, new(batch.Shared[leasesBySlot]))
+	sets, _ := shared.(*batch.Shared[leasesBySlot]).NextAfter(leaseScanRest, func() (leasesBySlot, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaseScanTimeout)
+		defer cancel()
+		leases := db.ReadLeases()
+		return leases.sets, leases.scan(ctx, shard)
+	}).Wait(ctx) // Each lease that was read is real, and the reader's next pass asks again.
+	return sets
 }
 
 // noteContent is the same for two notes that keep the same packs, for readers who go equally far.
