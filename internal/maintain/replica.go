@@ -27,8 +27,8 @@ const rebuildPatience, wipedPatience = 3 * time.Second, 20 * time.Second
 // A rebuild looks so often at the slots that were moving, or whose packs were. A slot has no owner while it is handed over.
 const maxFollowUps, followUpPause = 10, 200 * time.Millisecond
 
-// slotsPerLot are paged through one after another.
-const slotsPerLot = 128
+// The slots of a lot are paged through one after another. Each lot asks every shard, so it has slotsPerLot for each, up to maxSlotsPerLot.
+const slotsPerLot, maxSlotsPerLot = 32, 128
 
 // ReplicaRebuild has a pack node that has just started fetch the packs that the census expects of it and that it
 // lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
@@ -148,7 +148,8 @@ func (p *rebuildPass) run(ctx context.Context) error {
 
 // takeCensus has several pages under way, since on a busy cluster each queues behind requests.
 func (p *rebuildPass) takeCensus(ctx context.Context, state *cluster.State, of cluster.SlotSet) (covered map[cluster.Slot]refstore.Fence, failure error) {
-	lots, kept := slices.Collect(slices.Chunk(slices.Collect(of.All), slotsPerLot)), state.KeptBy(p.Self)
+	size := min(slotsPerLot*max(len(state.ShardsInUse()), 1), maxSlotsPerLot)
+	lots, kept := slices.Collect(slices.Chunk(slices.Collect(of.All), size)), state.KeptBy(p.Self)
 	covered = map[cluster.Slot]refstore.Fence{}
 	var mu sync.Mutex
 	inParallel(ctx, len(lots), lots, func(slots []cluster.Slot) {

@@ -22,9 +22,13 @@ func (r *replica) serveCensus(ctx context.Context, in []byte, out *proto.Respons
 		return err
 	}
 	// A new member may take longer to build its census than a caller waits. An empty page has that one ask again.
-	brief, cancel := context.WithTimeout(ctx, proto.WatchPoll)
+	polling, cancel := context.WithTimeout(ctx, proto.WatchPoll)
 	defer cancel()
-	err := r.withTables(brief, func(v snapshot, view *tables.View) error {
+	var asked int64
+	if err := r.withSnapshot(brief, 0, func(v snapshot) error { asked = v.rev; return nil }); err != nil {
+		return err
+	}
+	err := r.withTablesFrom(polling, asked, func(v snapshot, view *tables.View) error {
 		p := &proto.Page{Slots: v.table.Owned}
 		p.Census, p.Next = censusPage(view.Census(), &req)
 		out.SetPage(p)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -159,8 +160,14 @@ func (r *replica) runTables(ctx context.Context) error {
 
 // withTables calls see with the latest snapshot, and with complete tables that agree with it.
 func (r *replica) withTables(ctx context.Context, see func(snapshot, *tables.View) error) error {
+	return r.withTablesFrom(ctx, math.MaxInt64, see)
+}
+
+// withTablesFrom is withTables for a caller that can do with any snapshot from a revision on. Those who wait together then share
+// one step. On a busy shard there is always more of the log, so otherwise each would take its own while the rest waited.
+func (r *replica) withTablesFrom(ctx context.Context, rev int64, see func(snapshot, *tables.View) error) error {
 	for ctx.Err() == nil {
-		seen, err := r.stepTables(see)
+		seen, err := r.stepTables(rev, see)
 		switch {
 		case errors.Is(err, tables.ErrDamaged):
 			return fmt.Errorf("%w: %w", proto.ErrNotNow, err)
@@ -174,7 +181,7 @@ func (r *replica) withTables(ctx context.Context, see func(snapshot, *tables.Vie
 }
 
 // stepTables follows the log, or else takes in some more keys. If nothing is left to do, it calls see.
-func (r *replica) stepTables(see func(snapshot, *tables.View) error) (seen bool, _ error) {
+func (r *replica) stepTables(enough int64, see func(snapshot, *tables.View) error) (seen bool, _ error) {
 	d := r.derived
 	d.open.RLock()
 	defer d.open.RUnlock()
@@ -184,7 +191,13 @@ func (r *replica) stepTables(see func(snapshot, *tables.View) error) (seen bool,
 	d.stepping.Lock()
 	endStep := sync.OnceFunc(d.stepping.Unlock)
 	defer endStep()
-	err := r.withSnapshot(lengthy, 0, func(v snapshot) error {
+	err := r.withSnapshot(lengthy, 0, func(v snapshot) (err error) {
+		if at := d.db.Cursor; enough <= at.Rev && at.Rev < v.rev && len(at.Unscanned) == 0 {
+			v.rev = at.Rev
+			if v.table, err = r.tableAt(v); err != nil {
+				return err
+			}
+		}
 		if err := r.replay(d.db, v); err != nil || d.db.Cursor.Rev != v.rev {
 			return err
 		}
@@ -195,7 +208,7 @@ func (r *replica) stepTables(see func(snapshot, *tables.View) error) (seen bool,
 		view := d.db.View()
 		endStep()
 		seen = true
-		err := see(v, view)
+		err = see(v, view)
 		return cmp.Or(view.Close(), err)
 	})
 	return seen, err

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -178,7 +179,7 @@ func TestAScanIsRightWhateverHappensMeanwhile(t *testing.T) {
 		f.Set(refs[5].Key, fmt.Sprint(i))
 		f.Set(refs[6].Key, fmt.Sprint(i))
 		r.compact(1)
-		if seen, err := slow.stepTables(nil); seen || err != nil {
+		if seen, err := slow.stepTables(math.MaxInt64, nil); seen || err != nil {
 			t.Fatalf("after one step the tables are complete: %v, %v", seen, err)
 		}
 		for _, at := range []int{i, derivedKeys + i} { // on both sides of where the scan stands
@@ -349,4 +350,35 @@ func TestTheTablesLeaveOutTheKeysThatServeListings(t *testing.T) {
 	check("a replay")
 	s.restart(func() { s.must(os.RemoveAll(s.dir)) })
 	check("a scan")
+}
+
+func TestQueriesThatWaitedTogetherShareOneStepOfTheTables(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f := r.NewFixture()
+	refs, member := f.Fill("b", 3), r.leader(1)
+	slow := &replica{etcd: member.etcd, open: true, derived: newDerived(t.TempDir(), member.derived.schema)}
+	db, err := tables.Open(slow.derived.dir, slow.derived.schema)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	slow.derived.set(db)
+	seenFrom := func(from int64) (rev int64) {
+		err := slow.withTablesFrom(t.Context(), from, func(v snapshot, view *tables.View) error {
+			if rev = v.rev; view.Cursor.Rev != rev || len(view.Cursor.Unscanned) > 0 || v.table == nil {
+				t.Errorf("at revision %d the tables are at %+v", rev, view.Cursor)
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return rev
+	}
+	first := seenFrom(1)
+	f.Set(refs[0].Key, "moved")
+	if shared, later := seenFrom(first), seenFrom(first+1); shared != first || later <= first {
+		t.Errorf("after a step to %d and a write, queries from %[1]d and from the next saw %d and %d", first, shared, later)
+	}
 }
