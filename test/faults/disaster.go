@@ -371,6 +371,12 @@ func (m *mending) try() error {
 }
 
 func (m *mending) giveUp(ctx context.Context, ref string, tip object.ID, severed bool) error {
+	if ref == "refs/heads/"+workload.RewrittenTrunk(rewrittenRepo) {
+		// It may have been forced onto a branch that was undone. The refusal to delete it gives this command.
+		if _, err := m.cluster.Coppice(ctx, m.cluster.Nodes[0], "policy", "set", rewrittenRepo, ref, "--allow-force", "--allow-delete"); err != nil {
+			return err
+		}
+	}
 	deleted, err := m.repo.Delete(ctx, ref, tip, severed)
 	if deleted {
 		m.deleted[ref] = tip
