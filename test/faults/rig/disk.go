@@ -58,17 +58,10 @@ func (d *Disk) create(own bool) error {
 	return d.mount()
 }
 
-// mount takes a new loop device. A process that has copied the table of mounts keeps the last one in use, and to share that
-// would bring back the file system whose power was cut.
 func (d *Disk) mount() error {
-	out, err := exec.Command("losetup", "--find", "--show", d.image()).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("losetup: %w: %s", err, out)
-	}
-	device := strings.TrimSpace(string(out))
-	err = run("mount", "-o", "discard,noinit_itable", device, d.root)
+	err := run("mount", "-o", "loop,discard,noinit_itable", d.image(), d.root)
 	d.mounted = err == nil
-	return errors.Join(err, run("losetup", "--detach", device)) // It goes once it is unmounted.
+	return err
 }
 
 func (d *Disk) unmount() error {
@@ -111,7 +104,29 @@ func (d *Disk) RestorePower() error {
 	if err := d.unmount(); err != nil {
 		return err
 	}
+	// A process that has copied the table of mounts keeps the dead file system in use. To mount its image would bring that back,
+	// and beside a new one it could still write there. So it is left with the image, and the node gets a copy.
+	if d.isInUse() {
+		fresh := d.image() + ".new"
+		if err := run("cp", "--sparse=always", d.image(), fresh); err != nil {
+			return err
+		}
+		if err := os.Rename(fresh, d.image()); err != nil {
+			return err
+		}
+	}
 	return d.mount()
+}
+
+// isInUse gives the image's loop device a moment in which to go.
+func (d *Disk) isInUse() bool {
+	for range 10 {
+		if devices, err := exec.Command("losetup", "--associated", d.image()).Output(); err == nil && len(devices) == 0 {
+			return false
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return true
 }
 
 // Fill takes all but spareBytes of the free space, until the returned function is called.
