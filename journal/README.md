@@ -226,6 +226,7 @@ The design pages give each idea without its exceptions, which are in [design-det
 
 ## Testing
 
+- [fault-runs-for-0.6](fault-runs-for-0.6.md): The fault runs for 0.6, and why recovery is slow on full cores.
 - [fault-runs-for-0.5](fault-runs-for-0.5.md): The fault runs after the index went, and why disasters were slow to mend.
 - [fault-runs](fault-runs.md): Earlier fault runs, and the first bugs that they found.
 - [fault-checker](fault-checker.md): Making the fault checker able to fail, and able to finish.

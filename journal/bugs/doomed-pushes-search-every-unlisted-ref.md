@@ -1,6 +1,6 @@
 # After a disaster, pushes that rested on what was lost filled the cores, and a mend crawled
 
-**Open** until that run passes. With these fixes and [a quicker search for damage](../fault-runs-for-0.5.md#the-slow-mend), it gets through eight disasters, and fails at the ninth, on cores that it shares.
+**Open** until that run passes. [Its latest runs](../fault-runs-for-0.6.md) had four cores. `disasters-grace`, which failed in the same way, now passes.
 
 **Found by** `make faults SEED=2 ONLY=disasters-six`, by the rule `mended`. An even seed unlists the branches.
 
@@ -13,6 +13,17 @@ but only if it had one ref, and the search for that parent had met no error. A l
 **Fix.** A parent that could only be in a lost pack or a severed part counts as missing. The unlisted refs are searched only if no parent is missing, and no line has failed.
 
 That left pushes at 23 s in a third run, opening the lines of every ref that their caller was shown. A push that cannot succeed now skips those too.
+
+**In 0.6,** stacks showed four more causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A branch that was pushed to an undone commit, with no pack, was sought as a tree or a blob through every ref | Only a tip that may be one is | Two new cases of the test below |
+| A thin push was spared its search only if it had one ref | It is if each of its refs rests on a missing parent | Its cases of two refs, which are now shown other refs too |
+| Clients whose trunk was undone fetch everything, and are slow. Each then scanned every reader's leases, which took a sixth of the nodes' time | A node's readers share those scans | `TestSlowReadersOfDroppedHistoryShareTheirScansOfTheLeases` |
+| Each `fsck` of a mend made two serial scans for owners first, which took 75 s | They run beside the rest | `TestTheRefsDoNotWaitForTheCheckOfTheirOwners` |
+
+A branch that is pushed to a tree of some far ref is now told that the object is missing, and not that it is no commit. A slow reader may give up dropped history half a second later for each shard.
 
 **Wrong guess.** We first meant to search a prefix only for some minutes after it was unlisted. That needs a new field and a clock, and would have left the listed refs as slow.
 

@@ -5,7 +5,7 @@
 # Promise: the fault checker's `recovery`: after a fault, with no operator, every node is ready. It allows 30 s.
 # Shows: Five replicas on four cores take pushes for 100 s. All are killed, and started under two thirds of that load. The control has no load then.
 # Cause: A node is ready once it has compared its disk with the census. The shard serves after 4 s, and the comparison then takes over 25.
-#   It is thousands of tiny pages, and a guess is that each waits for a core and for the tables to follow the log (shards/replica/derived.go).
+#   It is thousands of tiny pages, and each waits for a core at every hop. See journal/fault-runs-for-0.6.md.
 . "$BUGS/lib.sh"
 NODES=5 REPLICAS=5
 last=$(taskset -pc $$ | grep -o '[0-9]*$')
