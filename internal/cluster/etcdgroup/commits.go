@@ -12,16 +12,20 @@ import (
 
 var errForked = errors.New("its leader may lack entries that it has committed")
 
-// commits is what a running member knows to be committed. Its Terms are stored in the database, and so outlast the log's
+// commits is what a running member knows to be committed. Its Terms and Openings are stored in the database, and so outlast the log's
 // compaction, and travel with each copy.
 type commits struct {
 	mu    sync.Mutex
 	terms Terms
 	last  entryID
+
+	openings Openings
+	// handed is the last entry that Raft has handed over. It begins each run at the log's last snapshot.
+	handed entryID
 }
 
 func commitsOn(disk Progress) *commits {
-	known := &commits{terms: disk.Terms.upTo(disk.Committed.Index), last: disk.Committed}
+	known := &commits{terms: disk.Terms.upTo(disk.Committed.Index), last: disk.Committed, openings: disk.Openings, handed: disk.first}
 	if disk.Last.Index < known.last.Index { // The database is ahead, and a leader will send the rest of the log again.
 		known.last = disk.Last
 	}
@@ -34,30 +38,40 @@ func (c *commits) get() (Terms, entryID) {
 	return c.terms, c.last
 }
 
+func (c *commits) opened() Openings {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.openings
+}
+
 // note is told of each Ready before etcd is.
 func (c *commits) note(ready raft.Ready) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	copied := ready.Snapshot.GetMetadata()
-	c.reach(entryID{copied.GetTerm(), copied.GetIndex()})
+	if copied := ready.Snapshot.GetMetadata(); copied.GetIndex() > 0 {
+		c.reach(entryID{copied.GetTerm(), copied.GetIndex()})
+	}
 	for _, entry := range ready.CommittedEntries {
+		c.openings = c.openings.following(c.handed, entry)
 		c.reach(idOf(entry))
 	}
 }
 
 func (c *commits) reach(entry entryID) {
+	c.handed = entry
 	if entry.Index > c.last.Index {
 		c.terms, c.last = c.terms.With(entry), entry
 	}
 }
 
-// adopt takes the Terms of a copy from the leader, before Raft hears of it.
-func (c *commits) adopt(copied Terms) {
+// adopt takes the Terms and Openings of a copy from the leader, before Raft hears of it.
+func (c *commits) adopt(copied Progress) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if copied.lastTerm() > c.terms.lastTerm() {
-		c.terms = copied
+	if copied.Terms.lastTerm() > c.terms.lastTerm() {
+		c.terms = copied.Terms
 	}
+	c.openings = c.openings.with(copied.Openings...)
 }
 
 // wouldSplice reports whether Raft would acknowledge an append that does not show the sender to have the last committed entry.

@@ -26,6 +26,8 @@ type Progress struct {
 	// Committed is the last entry that it knows to be committed, and Terms are those of its whole log.
 	Committed entryID `json:",omitzero"`
 	Terms     Terms   `json:",omitempty"`
+	// Openings tell its log from another history's that has the same terms.
+	Openings Openings `json:",omitempty"`
 	// LastChange is an index after which a learner's log has no change of membership.
 	LastChange uint64 `json:",omitempty"`
 	// Removal is the entry that removed a stopped member, if it has applied that.
@@ -33,6 +35,8 @@ type Progress struct {
 	Membership
 	Gaps     []gap `json:",omitempty"`
 	doubtful []doubtfulEntry
+	// first is the entry of a stopped member's last snapshot, at which its log begins.
+	first entryID
 	// termless means that a stopped member's database has applied entries, and has stored no Terms.
 	termless bool
 }
@@ -71,8 +75,8 @@ func inspect(dir string) (p Progress, err error) {
 	if database, err := os.Stat(datadir.ToBackendFileName(dir)); p.Last.Index == 0 && (err != nil || database.Size() == 0) {
 		return Progress{}, nil // A join writes an empty log before it makes a database.
 	}
-	logged := p.Terms
-	p.Terms = nil
+	logged, opened := p.Terms, p.Openings
+	p.Terms, p.Openings = nil, nil
 	if err := withoutFaults(func() error { return p.readDatabase(dir) }); err != nil {
 		return Progress{}, err
 	}
@@ -80,6 +84,7 @@ func inspect(dir string) (p Progress, err error) {
 	for _, first := range logged {
 		p.Terms = p.Terms.With(first)
 	}
+	p.Openings = p.Openings.with(opened...)
 	if p.Applied > p.Committed.Index { // The log does not wait to store its commit index.
 		p.Committed = entryID{p.Terms.upTo(p.Applied).lastTerm(), p.Applied}
 	}

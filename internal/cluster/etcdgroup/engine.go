@@ -125,6 +125,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	e.interceptMessages(m, how)
 	e.interceptWrites()
 	e.interceptApplier()
+	e.randomizeRequestIDs()
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil
@@ -253,7 +254,7 @@ func (e *engine) membership() Membership {
 func (e *engine) progress() Progress {
 	p := Progress{
 		MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
-		Membership: e.membership(), Gaps: e.keeper.currentGaps(),
+		Membership: e.membership(), Gaps: e.keeper.currentGaps(), Openings: e.commits.opened(),
 	}
 	p.Terms, p.Committed = e.terms(p.Last)
 	return p

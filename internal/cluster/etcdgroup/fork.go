@@ -153,15 +153,20 @@ const (
 //	---------------------------------------------------------   -----------
 //	was passed over by a jump, or its own log made such a jump   Forked
 //	is in the leader's log                                       Held
-//	is not                                                       Foreign
+//	is not, or the two logs are strangers (openings.go)          Foreign
 func (p Progress) Judge(disk Progress) Standing {
 	switch {
 	case p.hasForkedFrom(disk):
 		return Forked
-	case p.holds(disk.Committed):
+	case p.holdsAllOf(disk):
 		return Held
 	}
 	return Foreign
+}
+
+// holdsAllOf reports whether a log has all that another has committed.
+func (p Progress) holdsAllOf(other Progress) bool {
+	return p.holds(other.Committed) && !p.isStrangerTo(other)
 }
 
 // forkedFrom returns the addresses of the members whose logs have forked from one.

@@ -298,7 +298,7 @@ func (tx checkedBatchTx) Unlock() {
 }
 
 // checkedIndexer stores a checksum of the index of the last entry applied, up to which etcd skips every entry, and of
-// who the members were then. It also stores the Terms of the entries that are committed.
+// who the members were then. It also stores the Terms and Openings of the entries that are committed.
 type checkedIndexer struct {
 	cindex.ConsistentIndexer
 	commits *commits
@@ -309,12 +309,15 @@ type checkedIndexer struct {
 	members  map[string]bool
 }
 
-var appliedChecksumKey, termsKey = []byte("checksum_of_applied"), []byte("first_entries_of_terms")
+var appliedChecksumKey, termsKey, openingsKey = []byte("checksum_of_applied"), []byte("first_entries_of_terms"), []byte("openings_of_terms")
 
 func (c *checkedIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
 	c.ConsistentIndexer.UnsafeSave(indexWriter{tx, c.tallyMembers(tx)})
 	if terms, _ := c.commits.get(); len(terms) > 0 {
 		tx.UnsafePut(schema.Meta, termsKey, terms.encode())
+	}
+	if openings := c.commits.opened(); len(openings) > 0 {
+		tx.UnsafePut(schema.Meta, openingsKey, openings.encode())
 	}
 }
 

@@ -152,6 +152,8 @@ func (c *contents) readRow(bucket, key, value []byte) (err error) {
 		c.appliedChecksum = bytes.Clone(value)
 	case inMeta(termsKey):
 		c.Terms, err = decodeTerms(value)
+	case inMeta(openingsKey):
+		c.Openings, err = decodeOpenings(value)
 	case inMeta(tallyKey):
 		c.storedTally = tally(binary.BigEndian.Uint64(value))
 	case inMeta(compactionKey), inMeta(schema.FinishedCompactKeyName):

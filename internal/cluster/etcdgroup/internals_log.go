@@ -57,9 +57,9 @@ func (p *Progress) readLog(dir string) error {
 		return errors.New("the log ends before its last commit")
 	}
 	previous := entryID{snapshot.GetTerm(), snapshot.GetIndex()}
-	p.Committed, p.Terms = previous, Terms{}.With(previous)
+	p.first, p.Committed, p.Terms = previous, previous, Terms{}.With(previous)
 	for _, entry := range entries {
-		p.Terms = p.Terms.With(idOf(entry))
+		p.Terms, p.Openings = p.Terms.With(idOf(entry)), p.Openings.following(previous, entry)
 		if entry.GetIndex() <= state.GetCommit() {
 			p.Committed = idOf(entry)
 		} else if hasSideloads(entry) {

@@ -2,6 +2,8 @@ package etcdgroup
 
 import (
 	"context"
+	"math/rand/v2"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/idutil"
@@ -23,6 +25,12 @@ const (
 )
 
 var requestIDsOf, waitersOf = field[etcdserver.EtcdServer, *idutil.Generator]("reqIDGen"), field[etcdserver.EtcdServer, wait.Wait]("w")
+
+// randomizeRequestIDs must be called before the server starts. etcd counts on from 40 bits of the clock's milliseconds, which a
+// restored machine may repeat, and ids tell histories apart (openings.go).
+func (e *engine) randomizeRequestIDs() {
+	*requestIDsOf(e.EtcdServer) = idutil.NewGenerator(uint16(e.MemberID()), time.UnixMilli(rand.Int64N(1<<40)))
+}
 
 // encodeEntry returns an InternalRaftRequest, after the names of some sideloads.
 func encodeEntry(txn *PlainTxn, sideloads []Sideload, id uint64) []byte {

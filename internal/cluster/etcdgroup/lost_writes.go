@@ -52,9 +52,10 @@ func (t Terms) jumpedFrom(term uint64) bool {
 // accepted what a recovery loses.
 func (p Progress) lostBy(group Progress) func(entryID) bool {
 	isComparable := !p.empty() && len(group.Terms) > 0 && recoveryEpoch(p.Term) == recoveryEpoch(group.Term)
-	isForeign := !group.holds(p.Committed)
+	isForeign, parted := !group.holdsAllOf(p), p.partsFrom(group)
 	isLost := func(entry entryID) bool {
-		return !group.holds(entry) && (isForeign || group.Terms.jumpedFrom(entry.Term))
+		isHeld := group.holds(entry) && (parted == 0 || entry.Term < parted)
+		return !isHeld && (isForeign || group.Terms.jumpedFrom(entry.Term))
 	}
 	hasPassedTail := !group.holds(p.Last) && slices.ContainsFunc(p.Terms, func(first entryID) bool { return group.Terms.jumpedFrom(first.Term) })
 	if !isComparable || !isForeign && !hasPassedTail {

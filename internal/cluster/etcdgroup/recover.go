@@ -88,7 +88,8 @@ func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, 
 	if rivals := s.Rivals(); rivals != nil {
 		givenUp := s.unplacedFork().facing(keep)
 		maps.DeleteFunc(kept, func(addr string, r Report) bool {
-			return !r.descendsFrom(s[keep].Membership) || r.hasForkedFrom(s[keep].Progress) || slices.Contains(givenUp, addr)
+			hasParted := r.hasForkedFrom(s[keep].Progress) || r.isStrangerTo(s[keep].Progress)
+			return !r.descendsFrom(s[keep].Membership) || hasParted || slices.Contains(givenUp, addr)
 		})
 		if kept.Rivals() != nil {
 			return "", nil, rivals

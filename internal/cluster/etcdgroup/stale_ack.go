@@ -79,7 +79,7 @@ func (g *staleAckGuard) acceptCopy(m *raftpb.Message, copied Progress) bool {
 		g.interrupt(errForked)
 		return false
 	}
-	g.commits.adopt(copied.Terms)
+	g.commits.adopt(copied)
 	return true
 }
 
