@@ -96,6 +96,24 @@ A first form asked whether a majority plainly disagreed, or else whether a major
 
 Copies of the catalog from the two sides cannot be told apart either. A recovery that ends such a fork goes by its survivor's database, and surveys no copies.
 
+## Forks with the same terms
+
+A restore of every disk looks like a restart, so the group uses the abandoned history's terms again, often at the same indexes. We had taken a term and an index to name one entry, and so [a later disk could be elected](bugs/disk-from-before-a-restore-is-elected.md).
+
+| Option | Result |
+|---|---|
+| Have each restart skip a random number of terms | Not built. A lane has 4,096, so histories would still meet. |
+| Compare the databases' digests before an election | Not built. Stopped members are at different revisions, and the older may be compacted. |
+| Have a leader put a random number in its empty first entry | Not built. It needs a change within Raft, and 0.5's leaders would put none. |
+| **Keep how each term opened: the entry before it, and the id of its first request** | Chosen. It follows from the log, whoever led, and 0.5 carries the row along unread. 32 bytes for each of the last 64 terms. |
+
+In one history a term opens alike in every log, committed or not, so an opening never has to be taken back. Two logs that differ in one are *strangers*, and a log that lacks an opening says nothing.
+The request is that of the term's second entry, and not the first that a member happens to see: one that began in mid-term would otherwise contradict the rest.
+etcd's ids begin at the clock's milliseconds, which a restored machine may repeat, so they now begin at random.
+
+A leader sets a stranger aside. With no leader, a majority overrules it whatever its rank, since Raft would splice a shorter log too. Strangers with no majority are rivals.
+So is a log that has had 64 terms since a majority's last, because nothing is then left to compare. The model has no restores, so seeded tests of the rule stand in for it.
+
 ## Forks that 0.4 made
 
 0.4 resumed without a jump, and kept no terms. We listed this as a disk that is set aside with no alarm, and it was worse. A disk whose last entry came before the leader's first known term passed for one that the group holds.
