@@ -98,7 +98,7 @@ Copies of the catalog from the two sides cannot be told apart either. A recovery
 
 ## Forks with the same terms
 
-A restore of every disk looks like a restart, so the group uses the abandoned history's terms again, often at the same indexes. We had taken a term and an index to name one entry, and so [a later disk could be elected](bugs/disk-from-before-a-restore-is-elected.md).
+A restore of every disk looks like a restart, so the group uses the abandoned history's terms again, often at the same indexes. We had taken a term and an index to name one entry, and so [a later disk could be elected](bugs/restored-cluster-uses-its-terms-again.md).
 
 | Option | Result |
 |---|---|

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // of gives a log its Openings. It is of one history for each number, and all histories share their first term.
@@ -66,6 +68,14 @@ func TestOnlyAnOperatorChoosesBetweenStrangersThatNoMajorityTellsApart(t *testin
 				t.Errorf("if %s, to keep %s recovers from %q: %v", name, keep, survivor, err)
 			}
 		}
+	}
+}
+
+func TestAStrangerThatReportsNoOpeningsWinsNoElection(t *testing.T) {
+	knownbug.Expect(t, "restored-cluster-uses-its-terms-again", "the abandoned log may be elected")
+	restored, abandoned := logOf(2, 3).of(1), logOf(2, 3).endingAt(40, 40)
+	if verdict := stoppedWith(restored, restored, abandoned).Decide("a", nil); verdict.Mark.Log == abandoned.Last {
+		t.Errorf("the abandoned log may be elected: %+v", verdict)
 	}
 }
 
