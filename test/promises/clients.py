@@ -19,12 +19,12 @@ Caller = collections.namedtuple("Caller", "name user token banned", defaults=[No
 class Store:
     """One Git repository of loose objects, in which every client makes its commits. Each commit is unique."""
 
-    def __init__(self, path, record):
-        self.path, self.record, self.serial = path, record, itertools.count()
+    def __init__(self, path, record, format="sha1"):
+        self.path, self.record, self.serial, self.format = path, record, itertools.count(), format
 
     def put(self, kind, body):
         raw = b"%s %d\0%s" % (kind.encode(), len(body), body)
-        oid = hashlib.sha1(raw).hexdigest()
+        oid = hashlib.new(self.format, raw).hexdigest()
         with open(draft := f"{self.path}/draft{threading.get_ident()}", "wb") as file:
             file.write(zlib.compress(raw, 1))
         os.makedirs(f"{self.path}/objects/{oid[:2]}", exist_ok=True)
@@ -38,7 +38,7 @@ class Store:
 
     @functools.lru_cache(4096)
     def entries(self, tree):
-        found = re.findall(rb"(?s)(\d+) ([^\0]+)\0(.{20})", self.get(tree)[1]) if tree != ZERO else []
+        found = re.findall(rb"(?s)(\d+) ([^\0]+)\0(.{%d})" % (len(tree) // 2), self.get(tree)[1]) if tree != ZERO else []
         return {name.decode(): (mode, oid.hex()) for mode, name, oid in found}
 
     def edit(self, tree, path, blob, made):
@@ -58,7 +58,7 @@ class Store:
 
     def commit(self, parents, files):
         """Returns a commit, the objects that it adds, and its edits. A file of None is removed."""
-        tree, made, edits = self.get(parents[0])[1][5:45].decode() if parents else ZERO, [], []
+        tree, made, edits = self.get(parents[0])[1].split()[1].decode() if parents else ZERO, [], []
         for path, data in files.items():
             made += [blob := self.put("blob", data)] if data is not None else []
             tree, before = self.edit(tree, path, ZERO if data is None else blob, made)
@@ -573,7 +573,7 @@ class Clients:
                 kept = not wait_for(lambda: not given(), self.still + 9 * GRACE - self.record.now())
                 self.record.add("dropped", t0=self.still, id=oid, given=kept)
         for node in self.cluster.everyone:
-            with open(node.dir + ".log", errors="replace") as file:
+            with open(node.log, errors="replace") as file:
                 text = file.read()
             self.record.add("output", node=node.name, panics=re.findall(r"(?mi)^.*(?:panic|fatal error).*$", text)[:3], tokens=sum(t in text for t in self.tokens))
 

@@ -1,5 +1,6 @@
 """A cluster of node processes, the proxies between them, and the faults that are played on it."""
 import contextlib, glob, http.client, json, mmap, os, random, shutil, signal, socket, struct, subprocess, sys, threading, time
+from disks import Disk
 
 GRACE, PATIENCE, MAX_NODES = 10, 120, 48  # seconds; seconds in which a cluster must heal; names that a run can use up
 SETTLE = 5  # seconds after a node or a link fails or returns in which ordinary requests may still fail
@@ -97,9 +98,10 @@ def wait_for(holds, seconds):
 
 
 class Node:
-    def __init__(self, number, zone, roles, folder, ports, host):
+    def __init__(self, number, zone, roles, folder, ports, host, disk):
         self.number, self.zone, self.roles, self.name = number, zone, roles, f"n{number}"
-        self.dir, self.port, self.address = f"{folder}/n{number}", ports + number, f"{host}:{ports + 100 + number}"
+        self.disk, self.log, self.old = disk and Disk(f"{folder}/disks/n{number}"), f"{folder}/n{number}.log", f"{folder}/n{number}.old"
+        self.dir, self.port, self.address = f"{self.disk.root if disk else folder}/n{number}", ports + number, f"{host}:{ports + 100 + number}"
         self.process, self.busy, self.avoid = None, 0, False
 
 
@@ -126,10 +128,12 @@ class Cluster:
         for process in [node.process for node in self.everyone if node.process] + self.proxies:
             process.kill()
             process.wait()
+        for disk in filter(None, (node.disk for node in self.everyone)):
+            disk.unmount()
 
     def add(self, zone, roles="gateway,refs,packs,worker"):
         host = f"127.0.0.{1 + len(self.everyone) * self.options.machines}"  # Nodes that advertise one host count as one machine.
-        node, ports = Node(len(self.everyone), zone, roles, self.folder, self.options.ports, host), self.options.ports
+        node, ports = Node(len(self.everyone), zone, roles, self.folder, self.options.ports, host, self.options.disks), self.options.ports
         arguments = f"{self.folder}/board", host, node.number, ports + 100 + node.number, ports + 50 + node.number
         self.proxies.append(subprocess.Popen([sys.executable, "-B", __file__, *map(str, arguments)]))
         self.everyone.append(node)
@@ -143,7 +147,9 @@ class Cluster:
             flags = {"name": node.name, "zone": node.zone, "roles": node.roles, "dir": node.dir, "http": f"127.0.0.1:{node.port}",
                      "listen": f"127.0.0.1:{node.port + 50}", "advertise": node.address, "peers": ",".join(n.address for n in peers),
                      "expect": self.options.nodes, "grace": f"{GRACE}s", "cache-memory": 16, "cache-disk": 16, "checkout-disk": 32}
-            with open(f"{node.dir}.log", "a") as log:
+            if node.disk:  # What the checker has done to the folder must outlast the next cut.
+                node.disk.sync()
+            with open(node.log, "a") as log:
                 node.process = subprocess.Popen([self.options.binary, "node", *(f"--{k}={v}" for k, v in flags.items())],
                                                 env=self.env, stdout=log, stderr=log, start_new_session=True)
             self.pids[node.number] = node.process.pid
@@ -156,6 +162,9 @@ class Cluster:
         for node in nodes:
             node.process.wait()
             node.process, self.pids[node.number] = None, 0
+        for step in Disk.cut_power, Disk.restore_power:
+            for disk in filter(None, (node.disk for node in nodes)):
+                step(disk)
 
     def call(self, node, method, path, body=None, token=None, timeout=60):
         """One call of the API. With no answer, the status is 0."""
@@ -266,18 +275,18 @@ class Cluster:
     def snapshot(self, nodes):
         """Keeps a copy of each node's folder. Half the time an earlier copy stays instead."""
         for node in nodes:
-            if self.random.random() < 0.5 or not os.path.exists(node.dir + ".old"):
-                shutil.rmtree(node.dir + ".old", ignore_errors=True)
+            if self.random.random() < 0.5 or not os.path.exists(node.old):
+                shutil.rmtree(node.old, ignore_errors=True)
                 with self.frozen([node]):
                     time.sleep(0.05)
-                    subprocess.run(["cp", "-a", "--sparse=always", node.dir, node.dir + ".old"], check=True)
+                    subprocess.run(["cp", "-a", "--sparse=always", node.dir, node.old], check=True)
 
     def replace_disk(self, nodes, old):
         self.kill(*nodes)
         for node in nodes:
             shutil.rmtree(node.dir)
             if old:
-                subprocess.run(["cp", "-a", node.dir + ".old", node.dir], check=True)
+                subprocess.run(["cp", "-a", node.old, node.dir], check=True)
             self.record.add("step", what="old disk" if old else "empty disk", node=node.name)
 
     def remove(self, node):
@@ -286,7 +295,7 @@ class Cluster:
         self.record.add("healed", t0=began, after=f"removal of {node.name}", ok=left, status=answer)
         if left:
             self.nodes, node.process, self.pids[node.number] = [n for n in self.nodes if n is not node], None, 0
-            for folder in node.dir, node.dir + ".old":
+            for folder in node.dir, node.old:
                 shutil.rmtree(folder, ignore_errors=True)
 
     # The faults. None loses more than a minority of the disks at once.
