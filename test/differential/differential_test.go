@@ -78,7 +78,20 @@ func longSeed(t *testing.T) (seed uint64, given bool) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if text != "" {
+		requireRecentGit(t)
+	}
 	return seed, text != ""
+}
+
+// requireRecentGit fails a run that was asked for, which would otherwise skip every game, and pass.
+func requireRecentGit(t *testing.T) {
+	defer func() {
+		if t.Skipped() {
+			t.Error("no game can be played")
+		}
+	}()
+	recent.Git(t)
 }
 
 func TestRandomGames(t *testing.T) {

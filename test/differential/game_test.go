@@ -107,8 +107,15 @@ func (g *game) playGit(s step) bool {
 	if command == "push" && s.rival != nil {
 		updates = g.updatesOf(s)
 	}
+	var served *result
+	if command == "fetch" && s.rival == nil && s.has("protocol.version") {
+		s, served = g.fetchInAVersionThatIsServed(s, shallow, began)
+	}
 	var rivals pair[result]
 	results := both(g, func(on *side) result {
+		if on == g.coppice && served != nil {
+			return *served
+		}
 		if s.rival != nil {
 			outcome := map[*side]*result{g.coppice: &rivals.coppice, g.stock: &rivals.stock}[on]
 			done := make(chan result, 1)
@@ -136,18 +143,13 @@ func (g *game) playGit(s step) bool {
 		results.coppice = g.coppice.git(s.clone, began, slices.Concat(s.args[:at-1], s.args[at+1:])...)
 	}
 
-	if fetches && g.refusedInVersion0(s, shallow, results) {
-		g.tally.add("fetches that were refused in version 0, and repeated in version 2")
-		if s.rival != nil { // The stock twin was listed other refs.
-			g.compareResults(*s.rival, rivals)
-			g.compareServers()
-			g.fsck(s.clone)
-			g.discard(s.clone)
-			return false
-		}
-		s.args = slices.Clone(s.args)
-		s.args[slices.Index(s.args, "protocol.version=0")] = "protocol.version=2"
-		results.coppice = g.runGit(g.coppice, s, began.Add(g.skew))
+	if fetches && s.rival != nil && g.refusedInVersion0(s, shallow, results.coppice) { // A repeat would be listed other refs.
+		g.tally.add("raced fetches that were refused in version 0")
+		g.compareResults(*s.rival, rivals)
+		g.compareServers()
+		g.fsck(s.clone)
+		g.discard(s.clone)
+		return false
 	}
 	if s.rival != nil {
 		g.tally.add("git push, racing a " + command)
@@ -171,6 +173,19 @@ func (g *game) playGit(s step) bool {
 		g.compareFetches(s, owned, shallow, results)
 	}
 	return results.stock.ok()
+}
+
+// fetchInAVersionThatIsServed fetches into Coppice's twin, and returns the result. If version 0 is rightly refused, it
+// returns only a step for both twins to take in version 2, since Git does not follow the same tags in each version.
+func (g *game) fetchInAVersionThatIsServed(s step, shallow set, began time.Time) (step, *result) {
+	r := g.runGit(g.coppice, s, began.Add(g.skew))
+	if !g.refusedInVersion0(s, shallow, r) {
+		return s, &r
+	}
+	g.tally.add("fetches that were refused in version 0, and repeated in version 2")
+	s.args = slices.Clone(s.args)
+	s.args[slices.Index(s.args, "protocol.version=0")] = "protocol.version=2"
+	return s, nil
 }
 
 // justDropped reports whether the last step left some object with no ref that reaches it.

@@ -76,6 +76,8 @@ type side struct {
 	rival atomic.Pointer[func()]
 	// deepening is the last request that gave a depth, or a ref to exclude.
 	deepening atomic.Pointer[[]byte]
+	// wanted has a key for each clone and id that the clone has ever asked for.
+	wanted sync.Map
 }
 
 // newSide puts a proxy before a server. The first part of a request's path is the name of the clone that sent it.
@@ -97,6 +99,9 @@ func newSide(t *testing.T, f object.Format, serve func(s *side, clone string, w 
 			s.runRival()
 		}
 		clone, rest, _ := strings.Cut(r.URL.Path[1:], "/")
+		for _, want := range wantLine.FindAllSubmatch(request, -1) {
+			s.wanted.Store(clone+" "+string(want[1]), true)
+		}
 		r.URL.Path = "/" + rest
 		r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
 		serve(s, clone, w, r)

@@ -24,6 +24,9 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	if strings.Contains(r.stock.stderr, "error in object: unshallow") && r.coppice.served() {
 		return "unshallowed a commit that the client lacks"
 	}
+	if s.rival != nil && r.stock.served() && g.neverAskedForAMovedTag(s.clone, r.coppice) {
+		return "would not have asked for a moved tag either, had it been sent the tag's file"
+	}
 	if !r.coppice.ok() && r.coppice.code != r.stock.code {
 		return ""
 	}
@@ -45,6 +48,23 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 		return "wanted nothing but a tag that one twin had reason to follow"
 	}
 	return ""
+}
+
+var badObject = regexp.MustCompile(`fatal: bad object (\w+)\nerror: \S+ did not send all necessary objects\n`)
+
+// neverAskedForAMovedTag reports whether all that went wrong in a partial clone's fetch is that it lacks a tag of a file or a
+// tree, which the rival has just dropped. Git chose to follow that tag, and then left it out of its wants.
+func (g *game) neverAskedForAMovedTag(clone string, r result) bool {
+	found := badObject.FindStringSubmatch(r.stderr)
+	if found == nil || !g.isPartial(clone) || mentions(strings.Replace(r.stderr, found[0], "", 1), "fatal:", "error:") {
+		return false
+	}
+	tag := found[1]
+	if _, asked := g.coppice.wanted.Load(clone + " " + tag); asked || !g.dropped[tag] {
+		return false
+	}
+	kind := func(rev string) string { return g.ask(g.stock, stockRepo, "cat-file", "-t", rev) }
+	return kind(tag) == "tag" && kind(tag+"^{}") != "commit"
 }
 
 // nameInTheWay is how a fetch without --prune rejects x/y while the clone still tracks x, or the reverse.
@@ -131,8 +151,8 @@ func (g *game) followedTagsTo(clone string, owned set, commits []string) bool {
 
 // refusedInVersion0 reports whether Coppice refused a fetch as it must in version 0 over HTTP. The fetch would have
 // unshallowed a commit in a way that a ref could take back: by an exclusion, or out of the wants' reach.
-func (g *game) refusedInVersion0(s step, before set, r pair[result]) bool {
-	if !s.has("protocol.version") || !mentions(r.coppice.stderr, "protocol version 0 over HTTP cannot") {
+func (g *game) refusedInVersion0(s step, before set, r result) bool {
+	if !s.has("protocol.version") || !mentions(r.stderr, "protocol version 0 over HTTP cannot") {
 		return false
 	}
 	if s.has("--shallow-exclude") {
