@@ -359,7 +359,7 @@ func losesOrSplices(w *forking) bool { return w.lost || w.spliced }
 func TestAResumeOnAnOldDiskCostsNoOtherDiskWhatItHasCommitted(t *testing.T) {
 	cases := map[string]forks{"one resume": oneResume, "two resumes": twoResumes, "five voters": fiveResume, "two old disks of five": twoOld}
 	if isLong() {
-		cases["two members crash"] = twoResumes.with(func(f *forks) { f.mortal = 0b101 })
+		cases["any crash in two resumes"] = twoResumes.with(func(f *forks) { f.mortal = 0b111 })
 		cases["two old disks, and two elections"] = twoOld.with(func(f *forks) { f.elections, f.resumes = 2, 2 })
 		cases["three entries"] = twoResumes.with(func(f *forks) { f.entries = 3 })
 	}

@@ -40,7 +40,7 @@ func games() (all []game) {
 		all = append(all, game{"pairs/" + f.Name, withEveryOther(f), nil})
 	}
 	for _, s := range scenarios {
-		all = append(all, game{"scenarios/" + s.name, repeated(6, s.play), nil})
+		all = append(all, game{"scenarios/" + s.name, repeated(8, s.play), nil})
 	}
 	return append(all, game{"resize/gentle", repeated(2, gentleResize), nil}, game{"resize/rough", repeated(2, roughResize), nil})
 }

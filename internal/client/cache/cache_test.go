@@ -30,8 +30,8 @@ func TestEachCommandTakesFewLongTrips(t *testing.T) {
 		if trips, bytes := s.cloneRightly(tip); trips != 4 || bytes > largeBytes*101/100 {
 			t.Errorf("a token's first clone, which is cold, took %d trips and %d bytes", trips, bytes)
 		}
-		for range 18 { // Each ends a connection.
-			if trips, bytes := s.cloneRightly(tip); trips != 3 || bytes > largeBytes/400 {
+		for range 20 { // Each ends a connection.
+			if trips, bytes := s.cloneRightly(tip); trips != 3 || bytes > largeBytes/500 {
 				t.Fatalf("a warm clone took %d trips and %d bytes", trips, bytes)
 			}
 		}
@@ -76,7 +76,7 @@ func TestAShallowCloneIsWarmToo(t *testing.T) {
 
 func TestAHerdOfColdClonesMovesOneCopy(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		const clones = 8
+		const clones = 24
 		tip := s.grow("large", largeBytes)
 		direct, _ := s.clone(home, tip)
 		want := sha256.Sum256(direct)
