@@ -117,7 +117,7 @@ The real programs made each cluster under load. After the upgrade came six kinds
 
 **They found that no SHA-256 trunk ever got a snapshot.** Its graph is stored under the zero id, which the pack's writer took for SHA-1, so the task failed every 5 s. Only the nodes' logs showed it. It was fixed in cc3b6f5a.
 
-38 games passed. Two failed by faults of the test, which are still open:
+38 games passed. Two failed by faults of the test, which [have since been mended](runs-for-0.6.md#the-differential-test):
 
 | Game | How it showed | Cause |
 |---|---|---|

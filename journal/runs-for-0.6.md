@@ -65,3 +65,78 @@ A model that did not write them read the lines that were taken from existing tes
 The bounds on a unit's allocations fell from 10,500 and 14,000 to 8,000 and 10,500. Those on calls and packets did not move.
 About twenty new tests, most of them of the work on speed, were never seen to fail. Nor was the second case of `TestAFullGatewayStillTellsAFetchWhatItsListingCouldNotKeep`.
 `make faults`, `make promises` and `make differential` were again not run.
+
+## A second reading of what was eased
+
+A model that wrote none of these tests or fixes read them, and made the checks below.
+
+### For 0.5, with no second reader then
+
+| What was eased | Verdict |
+|---|---|
+| The promise check ignores a bare "Authentication failed" | **It was wrong before.** Git says that of a node that died after its challenge. A real refusal has the node's words, and a success where one was due still breaks the rule. |
+| The cache's herd had 8 clones for 24, and its warm bound was looser | **Restored:** 24 clones, 20 warm ones, and a five-hundredth of the file. The files stay smaller, but still exceed a short recipe and what the network holds. |
+| Simulated scenarios were repeated 6 times for 8 | **Restored.** No reason had been given. Only `make simulate` plays them, and we did not run it. |
+| A test of damage starts over if it misses its state | **It was wrong before.** It starts over before it judges anything. A newcomer that was sent a whole copy can never stop part of the way. |
+| A restore's script waits for the cluster's health | **It was wrong before.** Its pattern matched one group's health. What a dead shard does just after a restore is [a known issue](bugs/dead-shard-stops-a-large-owner.md). |
+| The libraries' test turns off Git's repacking | As strict. It changes only the stock server, which is the oracle. The failure that led to it was never traced. |
+| 3,000 names were written 100 at a time | That was ec247f55, and it was eased. The test has since gone with its table. Sets are merged 1,000 at a time in memory, but **no test of the contract makes so large a merge on real shards.** |
+| Git 2.39's server is not compared | Right. Its `--deepen` differs from the recent Git's, which Coppice follows. 2.39 is still a client. |
+| Without micromamba the differential test skips | **Mended** for `make differential`, which now fails. `make test` still skips it on such a machine. |
+| A query of the owner tables may wait 24 s for 4 | **It stands, and the test was right.** [The longer limit was no fix](bugs/long-listing-passes-for-a-silent-shard.md). It applies only while the shard answers pings, and the known issues give the figure. To lower it on a busy machine would turn slow listings into failures, so we left it. |
+| Four fault configurations ran with a lighter load | No test was changed. [The guide](../docs/faults.md) says which have run as they stand. |
+
+### For 0.5, and already called eased by a reader
+
+| What | Now |
+|---|---|
+| Allocations | 8,000 again for the plain unit, and 10,500 for the naming one. It is still the best of five windows. |
+| The starved leader's marks; the excuse for twins; the rolling upgrade between real releases | The marks and the excuse are gone, and the upgrade from the real 0.5 is tested. |
+| A purge's 16 seeds | **Restored** to 40. |
+| The fork model's long cases | **Restored:** any member may crash, which is safe in 1,842,073 states. Three elections with three entries ran out of 7 GB, so that stays at two. No target of `make` runs these cases: set `COPPICE_LONG=1`. |
+| `rules.txtar` and the order of its log | It stands. That log is only what running nodes remember, and no order is promised. Nothing checks that a line appears once. |
+| `landing-bomb.txtar`; eight scripts to a cluster; a scan's tiny pages; the differential test's excuses | They stand, and we agree with [the earlier readers](second-reading-0.5.md). |
+| A push's 12 calls and 130 packets; the gate's 6 s and 5 s; `trunk-shard-down.txtar`; the two hot-spot tests; the table of leaders; the deleted tests of listings | **They stand, and the old tests were not wrong.** Each follows a cost or a bug of 0.5's design. We did not try to restore them. |
+
+### For 0.6
+
+| Change | Verdict |
+|---|---|
+| The race detector's overlay | As strict. Such a timer runs under its thread's context, as outside a bubble, and the product is built without it. The script fails if Go's source changes. |
+| D107 in the list of promises | **Restored.** It had been narrowed to nine nodes, though that list keeps a promise whose guide is weakened. It now says where the promise is not kept. |
+| The mark that came off `TestMatrixOfStallingLeaders` | Stricter. The mark on `TestMatrixOfSlowLeaders` is as in 0.5. It passes any run that has a slow landing, **whatever else that run breaks.** |
+| `hearOfLostNames` | Rightly changed. It allows each user one failure, in the notice's words, and requires one. Every later check is as it was. |
+| The last step of `mirror-takes-over-from-an-import.txtar` | Stricter. It still lets nothing in, and now requires that trunk be named as held, and the exit status that goes with that. |
+
+From 9e9538a6 on:
+
+| Change | Verdict |
+|---|---|
+| `.ci/run`, the summary of `make test`, the test of timer slack, and new signatures in several packages | No assertion changed. |
+| The bounds of `calls_test.go`, `charset_test.go` and HAProxy's SSH; new cases in `holders_test.go` and `upkeep_test.go` | Stricter |
+| Three marked tests of rows, and one of a credential's names | Three became stricter plain tests, and a narrower mark keeps what is left. That of five replicas went with the layout that it had, which is no longer made. |
+| The fault checker's walk of a pack, its loop devices and its collector | As strict. The walk only saves asking of each commit. |
+| `%(trailers)` in a remote archive | Rightly changed. It is now served, and compared with Git's. `%(trailers:only)` took its place among the refusals. |
+| Twelve scripts of `test/bugs` | Each bug's entry names tests in its place. **What is left of the push of millions of commits, and of an import after a named mirror, has no marked test.** |
+| The fault checker's `gentle` accepts a push that is refused as late | Rightly changed. The record must show the 2 s and the write that overtook it, and seven doctored cases fail. |
+| Two tests of the ref log remove a deletion's tombstone | Rightly changed. Their slow creation would now be refused, so they play a deletion by 0.5. Their assertions are the same. |
+| The batches of `overload_test.go`; `fetch`'s reclaiming of pins; the leader's weighing of names | As strict |
+
+## The differential test
+
+Both [faults of the test](last-checks-for-0.5.md#forty-long-games) still showed, in the same two games. Each now has a short transcript, which failed before its mend.
+
+- **`refused-in-version-0.txt`.** Coppice's twin now fetches first. If version 0 is rightly refused, both twins take version 2. Nothing is excused.
+- **`moved-tag-of-a-file.txt`.** This is a new excuse. It needs a raced fetch into a partial clone, and a dropped tag of a file or a tree, and the proxy must have seen that Git never asked for that tag.
+
+## The promise check
+
+It gained eight rules, 31 doctored records that they reject, and disks that drop what was not synced. The rules are for content, object formats, purges, revised changes, approvals, an owner of 300 refs, a push's named refs and the cache.
+A cache goes by its node's name in the record, so the older rules judge it too. No rule had to be changed for 0.6's refusals.
+
+Our first disks mounted each image again on a new loop device, as `test/faults` does. One file system then went corrupt, which voided a run. Another process had copied the table of mounts, so the old one
+lived on. That it wrote to the image is inferred. Each cut now mounts a copy.
+
+| At | Nodes | Seed | Acknowledged writes | Result |
+|---|---|---|---|---|
+| 5c7ce86a | 3, with 14 kinds of fault, and only the older rules | 1 | 5,724 | All 44 held |
