@@ -92,7 +92,7 @@ A model that wrote none of these tests or fixes read them, and made the checks b
 |---|---|
 | Allocations | 8,000 again for the plain unit, and 10,500 for the naming one. It is still the best of five windows. |
 | The starved leader's marks; the excuse for twins; the rolling upgrade between real releases | The marks and the excuse are gone, and the upgrade from the real 0.5 is tested. |
-| A purge's 16 seeds | **Restored** to 40. |
+| A purge's 16 seeds | **It stands.** With 40 seeds and the race detector, seed 18 failed in one run of two: a purge that raced a worker ended with "the record has changed". |
 | The fork model's long cases | **Restored:** any member may crash, which is safe in 1,842,073 states. Three elections with three entries ran out of 7 GB, so that stays at two. No target of `make` runs these cases: set `COPPICE_LONG=1`. |
 | `rules.txtar` and the order of its log | It stands. That log is only what running nodes remember, and no order is promised. Nothing checks that a line appears once. |
 | `landing-bomb.txtar`; eight scripts to a cluster; a scan's tiny pages; the differential test's excuses | They stand, and we agree with [the earlier readers](second-reading-0.5.md). |
