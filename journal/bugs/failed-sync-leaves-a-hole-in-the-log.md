@@ -11,7 +11,7 @@ With room back, five pushes were acknowledged. Once the disk had been mounted af
 
 **Fix.** Before it starts, a member reads its log's last file, drops the cache, reads it again, and writes and syncs whatever differs. Such entries are as good as ones whose sync was slow.
 
-**Cost.** Each start of a member reads 16 MiB twice, most of it unwritten, and syncs twice. The database was not tried under this fault. [The packs' segments had the same hole](failed-sync-of-a-pack-loses-pushes.md).
+**Cost.** Each start of a member reads 16 MiB twice, most of it unwritten, and syncs twice. [The database had a hole of its own](failed-sync-spoils-the-database.md). [The packs' segments had the same hole](failed-sync-of-a-pack-loses-pushes.md).
 
 **What that broke,** as a model testing from outside found: if the write failed with EIO, the member took its sound log for damaged, and never looked again. Such a failure now only delays its start.
 

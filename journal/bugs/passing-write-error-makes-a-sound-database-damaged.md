@@ -4,8 +4,11 @@
 
 **How it showed.** Writes of the database failed with EIO for 8 s, and the node was restarted when it exited. No push was taken for 40 s after the disk was well. One more restart cured it, which nothing advises.
 
-**Cause.** In `abandonStart`, a start whose commit fails is no hindrance, so the member is distrusted, and its database stays locked.
+**Cause.** In `abandonStart`, a start whose commit fails was no hindrance, so the member was distrusted, and its database stayed locked.
 
-**Open.** No fix was tried. A failure to write says nothing of what a file holds, and the log's is already treated so.
+**Fix.** A failure to write says nothing of what a file holds. The member [writes its database's first pages](failed-sync-spoils-the-database.md) before it starts, and waits until that works.
+If a commit then fails, the process ends, as it does at any other time.
 
-**Test.** [A script](../../test/bugs/passing-write-error-makes-a-sound-database-damaged.sh), which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestAStartThatCannotCommitSaysNothingOfTheDatabase`.

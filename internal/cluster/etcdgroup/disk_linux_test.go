@@ -1,16 +1,13 @@
 package etcdgroup_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
-	"unsafe"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -18,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
 // It proves nothing in a folder that is in memory, whose pages cannot be dropped.
@@ -65,45 +64,45 @@ func TestADatabaseInMemoryTakesNoMoreRoomWhenItIsOpenedAgain(t *testing.T) {
 	}
 }
 
-// After a failed sync, the page cache has a part of the log that the disk lacks. Here that is rubbed out beneath the file system.
-func TestAMemberMakesDurableWhatOnlyThePageCacheHasOfItsLog(t *testing.T) {
-	const blockBytes, fibmap = 4096, 1
-	s := begin(t, 1)
-	s.apply(putting("filler", strings.Repeat("x", 4*blockBytes)))
-	s.Stop(0)
-	image, dir := filepath.Join(t.TempDir(), "disk"), s.dir(0)
+// moveToImage takes a stopped member.
+func (s *story) moveToImage(i int) spacetest.Image {
+	dir := s.dir(i)
 	s.must(os.Rename(dir, dir+".saved"))
 	s.must(os.Mkdir(dir, 0o700))
-	for _, command := range [][]string{{"mkfs.ext4", "-q", "-b4096", "-Jsize=4", image, "512M"}, {"mount", "-o", "loop", image, dir}} {
-		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Skipf("cannot mount a disk: %v: %s", err, out)
-		}
-	}
-	defer unix.Unmount(dir, unix.MNT_DETACH)
+	image := spacetest.MountImage(s.t, dir)
 	s.must(os.CopyFS(dir, os.DirFS(dir+".saved")))
-	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
-	log, err := os.Open(logs[0])
-	s.must(err)
-	defer log.Close()
-	s.must(log.Sync())
-	block := int32(2)
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, log.Fd(), fibmap, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		t.Fatal(errno)
-	}
-	disk, err := os.OpenFile(image, os.O_RDWR, 0)
-	s.must(err)
-	defer disk.Close()
-	written, stored := make([]byte, blockBytes), make([]byte, blockBytes)
-	_, err = log.ReadAt(written, 2*blockBytes)
-	s.must(err)
-	_, err = disk.WriteAt(stored, int64(block)*blockBytes)
-	s.must(err)
+	return image
+}
+
+func TestAMemberMakesDurableWhatOnlyThePageCacheHasOfItsLog(t *testing.T) {
+	s := begin(t, 1)
+	s.apply(putting("filler", strings.Repeat("x", 4*spacetest.BlockBytes)))
+	s.Stop(0)
+	image := s.moveToImage(0)
+	logs, _ := filepath.Glob(filepath.Join(s.dir(0), "member", "wal", "*.wal"))
+	isStored := image.RubOut(logs[0], 2)
 
 	s.Restart(0)
 	s.write(1)
 	s.Stop(0)
-	_, err = disk.ReadAt(stored, int64(block)*blockBytes)
-	if s.must(err); !bytes.Equal(stored, written) {
+	if !isStored() {
 		t.Error("it has acknowledged a write, behind a hole in its log")
+	}
+}
+
+func TestAMemberMakesItsLastCommitDurableBeforeItBeginsAnother(t *testing.T) {
+	s := begin(t, 3)
+	s.write(1)
+	for i := range s.Nodes {
+		s.Stop(i)
+	}
+	image := s.moveToImage(0)
+	first, second := image.RubOut(s.database(0), 0), image.RubOut(s.database(0), 1)
+
+	s.Launch(0) // By itself it cannot start.
+	grouptest.Await(t, "the member to inspect its disk", func() bool { return s.Nodes[0].Member.Phase() == etcdgroup.Waiting })
+	s.Stop(0)
+	if !first() || !second() {
+		t.Error("it is ready to reuse pages that the disk's last commit needs")
 	}
 }

@@ -45,6 +45,9 @@ func (h *Host) FillDisk() { h.withheldBytes.Store(1 << 62) }
 // Runs reports whether the member takes part in Raft.
 func (m *Member) Runs() bool { return m.engine.Load() != nil }
 
+// Phase is what the member reports.
+func (m *Member) Phase() Phase { return m.report().Phase }
+
 // DelayReports has the Host call wait before each report.
 func (h *Host) DelayReports(wait func()) {
 	rpc.HandleJSON(h.server, methodReport, func(ctx context.Context, g Group) (Report, error) {

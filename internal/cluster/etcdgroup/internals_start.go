@@ -8,6 +8,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 	"go.uber.org/zap/zapcore"
 
+	"coppice.dev/coppice/internal/support/durable"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -16,7 +17,7 @@ import (
 // etcd may then leave its database open and locked, and gives no way to close it. The usual cause is a lack of room, when it
 // allocates the end of its log again. This assumes that it tries that once more if its logger returns from Fatal.
 
-const cannotReadLog = "failed to read WAL, cannot be repaired"
+const cannotReadLog, cannotCommit = "failed to read WAL, cannot be repaired", "failed to commit tx"
 
 // fatalHook is what etcd's logger does in place of ending the process.
 type fatalHook struct {
@@ -38,6 +39,9 @@ func (h fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) 
 		if cause, ok := field.Interface.(error); ok {
 			err = fmt.Errorf("%s: %w", entry.Message, cause)
 		}
+	}
+	if entry.Message == cannotCommit {
+		err = fmt.Errorf("%w: %w", durable.ErrUnwritten, err)
 	}
 	mayPass := entry.Message == cannotReadLog && isHindrance(err)
 	if !mayPass || !h.pause(err) {

@@ -2,9 +2,13 @@ package etcdgroup
 
 import (
 	"errors"
+	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 )
 
@@ -19,5 +23,21 @@ func TestOnlyALackOfRoomForTheLogIsWaitedOut(t *testing.T) {
 		if errors.Is(err, c.cause) == c.waits {
 			t.Errorf("%s: %v: the start ended with %v", c.message, c.cause, err)
 		}
+	}
+}
+
+func TestAStartThatCannotCommitSaysNothingOfTheDatabase(t *testing.T) {
+	logger := zap.NewNop().WithOptions(zap.WithFatalHook(fatalHook{}))
+	file := filepath.Join(t.TempDir(), "db")
+	config := backend.DefaultBackendConfig(logger)
+	config.Path, config.BatchInterval = file, time.Hour
+	db := backend.New(config) // It cannot be closed after that.
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	*writeAtOf(boltOf(tx)) = func([]byte, int64) (int, error) { return 0, syscall.EIO }
+	tx.UnsafeCreateBucket(schema.Meta)
+	tx.Unlock()
+	if err := withoutFaults(func() error { db.ForceCommit(); return nil }); !errors.Is(err, syscall.EIO) || !isHindrance(err) {
+		t.Errorf("a failed write is taken for a finding: %v", err)
 	}
 }

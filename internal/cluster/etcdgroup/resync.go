@@ -1,11 +1,13 @@
 package etcdgroup
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -32,9 +34,27 @@ func resyncLog(dir string) error {
 	return nil
 }
 
+// resyncDatabase keeps a member from building on a commit whose last sync failed. The next would reuse the pages of the commit
+// before, which is the last that the disk knows of. bbolt syncs all else before it writes either of its first two pages,
+// so only those can be behind. If the file cannot be opened or read, inspect finds out why.
+func resyncDatabase(dir string) error {
+	file, err := os.OpenFile(datadir.ToBackendFileName(dir), os.O_RDWR, 0)
+	if err != nil {
+		return nil //nolint:nilerr // The member cannot start on it either.
+	}
+	defer file.Close()
+	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		err = durable.Rewrite(file, 2*os.Getpagesize())
+	}
+	if isHindrance(err) {
+		return fmt.Errorf("syncing the database: %w", err)
+	}
+	return nil
+}
+
 // inspectDurably is inspect for a member that is about to start.
 func inspectDurably(dir string) (Progress, error) {
-	if err := resyncLog(dir); err != nil {
+	if err := cmp.Or(resyncLog(dir), resyncDatabase(dir)); err != nil {
 		return Progress{}, err
 	}
 	return inspect(dir)

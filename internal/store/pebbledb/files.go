@@ -6,13 +6,16 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"coppice.dev/coppice/internal/store/packstore/segments"
+	"coppice.dev/coppice/internal/support/durable"
 	"coppice.dev/coppice/internal/support/space"
 )
 
@@ -22,6 +25,9 @@ const tableRetryPause = time.Second
 // IsDamage reports whether an error of Pebble's means that a file or its folder is spoilt or gone. A want of room, memory or
 // descriptors is no damage: it can strike every node at once, and each would drop sound files.
 func IsDamage(err error) bool {
+	if errors.Is(err, durable.ErrUnwritten) {
+		return false
+	}
 	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || segments.BadFile(err)
 }
 
@@ -33,6 +39,9 @@ type pebbleFS struct{ vfs.FS }
 
 // Open wraps tables alone. The end of a log or of a manifest is no damage.
 func (fs pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if err := resyncManifest(name); err != nil {
+		return nil, err
+	}
 	file, err := fs.FS.Open(name, options...)
 	switch {
 	case !isTable(name):
@@ -41,6 +50,23 @@ func (fs pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 		return nil, markCorruption(err)
 	}
 	return tableFile{file}, nil
+}
+
+// resyncManifest keeps Pebble from building on an edit whose sync failed. It would delete files that the disk's manifest still names.
+// It opens a manifest only as it starts, and finds out for itself if that cannot be read.
+func resyncManifest(name string) error {
+	if !strings.HasPrefix(filepath.Base(name), "MANIFEST-") {
+		return nil
+	}
+	file, err := os.OpenFile(name, os.O_RDWR, 0)
+	if err == nil {
+		defer file.Close()
+		err = durable.Resync(file)
+	}
+	if errors.Is(err, durable.ErrUnwritten) {
+		return err
+	}
+	return nil
 }
 
 // markCorruption has Pebble tell its listener of a table that cannot be read, or is cut short. By itself it tells only of bad checksums.

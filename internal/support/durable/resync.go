@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 )
@@ -31,6 +32,19 @@ func Resync(file *os.File) (failure error) {
 		at += pieceBytes
 	}
 	if err := cmp.Or(failure, file.Sync()); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnwritten, err)
+	}
+	return nil
+}
+
+// Rewrite is Resync for the first few bytes of a large file, whose cached pages are worth keeping.
+func Rewrite(file *os.File, firstBytes int) error {
+	shown, err := io.ReadAll(io.NewSectionReader(file, 0, int64(firstBytes)))
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(shown, 0)
+	if err := cmp.Or(err, file.Sync()); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnwritten, err)
 	}
 	return nil
