@@ -17,7 +17,9 @@ leaves Raft and stops serving at once, and rejoins afterwards. Pebble's tables m
 
 **Cost.** Two more private fields are used. Until there is room, the node is like one whose disk hangs: requests that had reached that database wait, and so does a graceful stop, [up to a limit](full-node-ignores-sigterm.md).
 
-**What remains.** These are reasoned. The process still ends if the lack of room shows only in an fsync, as on NFS, or if the disk fills during a member's start,
-or at a snapshot's record that runs past the log's allocated room.
+**A start** commits before those writes can be made to wait, and the process ended if one found no room. So a member first allocates 256 KiB at the end of its database, and is put off if it cannot.
 
-**Tests.** `TestADiskThatFillsAtOnceStopsItsMemberOnlyUntilThereIsRoom` and `TestACommitThatFindsTheDiskFullEndsOnceThereIsRoom`.
+**What remains.** These are reasoned. The process still ends if the lack of room shows only in an fsync of a database, as on NFS. That is the safe end, since a second sync can wrongly succeed, and
+[the next start makes good what the first missed](failed-sync-spoils-the-database.md). It also ends at a snapshot's record that runs past the log's allocated room. A node with no room even for its certificates exits, and says so.
+
+**Tests.** `TestADiskThatFillsAtOnceStopsItsMemberOnlyUntilThereIsRoom`, `TestACommitThatFindsTheDiskFullEndsOnceThereIsRoom` and `TestAStartThatFindsNoRoomForItsCommitsIsOnlyPutOff`.

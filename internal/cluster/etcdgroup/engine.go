@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -55,6 +56,7 @@ type engine struct {
 	store    *checkedStore
 	keeper   *keeper
 	dozer    *dozer
+	spare    *spareFile
 	// stopClock ends the ticks.
 	stopClock func()
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
@@ -105,12 +107,14 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	if err := clearCopies(m.dir); err != nil {
 		return nil, err
 	}
+	blockSpares(m.dir)
 	server, err := newServer(cfg, how.seat)
 	if err != nil {
-		return nil, fmt.Errorf("starting etcd: %w", err)
+		return nil, errors.Join(fmt.Errorf("starting etcd: %w", err), removeSpares(m.dir))
 	}
 	e = &engine{
 		EtcdServer: server, lineage: how.lineage, reached: m.reached,
+		spare:         supplySpares(m.dir, walOf(server), m.host.affordsSpare),
 		commits:       commitsOn(m.report().Progress),
 		refusedCopies: make(chan uint64, 1), changingMembers: make(chan struct{}, 1),
 	}

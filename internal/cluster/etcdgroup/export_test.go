@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 
@@ -44,6 +45,24 @@ func (h *Host) FillDisk() { h.withheldBytes.Store(1 << 62) }
 
 // Runs reports whether the member takes part in Raft.
 func (m *Member) Runs() bool { return m.engine.Load() != nil }
+
+// HasSteppedOut reports whether the member's last run ended for want of room.
+func (m *Member) HasSteppedOut() bool { return m.steppedOut.Load() }
+
+// CompactDatabase rewrites a stopped member's.
+func CompactDatabase(dir string) error {
+	path := datadir.ToBackendFileName(dir)
+	from, err := bolt.Open(path, 0, nil)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := bolt.Open(path+".new", 0o600, &bolt.Options{NoFreelistSync: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(bolt.Compact(to, from, 0), to.Close(), os.Rename(path+".new", path))
+}
 
 // Phase is what the member reports.
 func (m *Member) Phase() Phase { return m.report().Phase }

@@ -66,8 +66,12 @@ type Host struct {
 	called map[Group]map[string]time.Time
 }
 
-// NewHost returns a Host that keeps its groups under dir, and that others reach at addr.
+// NewHost returns a Host that alone keeps its groups under dir, and that others reach at addr.
 func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, client *rpc.Client) (*Host, error) {
+	members, _ := os.ReadDir(dir)
+	for _, member := range members {
+		_ = removeSpares(filepath.Join(dir, member.Name())) // That may be all the room there is. A start tries again.
+	}
 	certs, err := creds.WriteFiles(filepath.Join(dir, "tls"))
 	if err != nil {
 		return nil, fmt.Errorf("writing credentials for etcd: %w", err)

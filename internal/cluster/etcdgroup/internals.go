@@ -15,6 +15,7 @@ package etcdgroup
 //	internals_digest.go     summing up a database in one sequential read
 //	internals_log.go        reading and editing a stopped member's log
 //	internals_wal.go        writing zeros ahead of the log
+//	internals_spare.go      the next file of the log
 //	internals_database.go   inspecting a stopped member's database
 //	internals_copy.go       sending and receiving a copy of the leader's database
 //	internals_checksum.go   checksums beneath etcd's store

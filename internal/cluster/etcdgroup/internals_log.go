@@ -102,11 +102,13 @@ func editLog(dir string, edit func(*wal.WAL, *raftpb.HardState, []*raftpb.Entry)
 		return err
 	}
 	wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) // A crash may have torn the last write.
+	blockSpares(dir)
 	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
 	if err != nil {
-		return fmt.Errorf("opening the log: %w", err)
+		return errors.Join(fmt.Errorf("opening the log: %w", err), removeSpares(dir))
 	}
 	defer log.Close()
+	supplySpares(dir, log, func(bool) bool { return false })
 	_, state, entries, err := log.ReadAll()
 	if err != nil {
 		return fmt.Errorf("reading the log: %w", err)

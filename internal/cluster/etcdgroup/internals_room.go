@@ -38,7 +38,10 @@ func (e *engine) interceptWrites() {
 	*storageOf(e.EtcdServer) = patientSnapshots{*storageOf(e.EtcdServer), e.silenceForRoom}
 }
 
-func (e *engine) silenceForRoom(err error) { e.keeper.silence(fmt.Errorf("%w: %w", errDiskFull, err)) }
+func (e *engine) silenceForRoom(err error) {
+	e.keeper.silence(fmt.Errorf("%w: %w", errDiskFull, err))
+	e.spare.review()
+}
 
 // patientCommits goes by the hook before each commit, since etcd opens another database for a copy, and when it defragments.
 type patientCommits struct {
@@ -69,7 +72,7 @@ type patientSnapshots struct {
 	waiting func(error)
 }
 
-// SaveSnap implements storage.Storage. A write to the log cannot be repeated, but its room is allocated in advance.
+// SaveSnap implements storage.Storage. A write to the log cannot be repeated, but its room is nearly always allocated in advance.
 func (s patientSnapshots) SaveSnap(snapshot *raftpb.Snapshot) error {
 	outcome, _ := space.Await(s.waiting, func() (outcome, repeatable error) {
 		err := s.Storage.SaveSnap(snapshot)

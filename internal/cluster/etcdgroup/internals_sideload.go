@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -23,6 +24,11 @@ const nameField, dataField protowire.Number = 20000, 20001
 
 var storageOf = raftField[storage.Storage]("storage")
 
+// walOf must be called before interceptLog.
+func walOf(server *etcdserver.EtcdServer) *wal.WAL {
+	return *hiddenField[*wal.WAL](*storageOf(server), "w")
+}
+
 // interceptLog must be called before interceptElections.
 func (e *engine) interceptLog(node raft.Node, store Sideloads, held *holds, gaps []gap, interrupt func(error)) {
 	applied, _ := schema.ReadConsistentIndex(e.Backend().ReadTx())
@@ -32,7 +38,7 @@ func (e *engine) interceptLog(node raft.Node, store Sideloads, held *holds, gaps
 	}}
 	*raftNodeOf(e.EtcdServer) = node
 	log := storageOf(e.EtcdServer)
-	*log = &keptLog{Storage: *log, keeper: e.keeper, applied: e.AppliedIndex, ahead: zeroer{log: *hiddenField[*wal.WAL](*log, "w")}}
+	*log = &keptLog{Storage: *log, keeper: e.keeper, applied: e.AppliedIndex, ahead: zeroer{log: walOf(e.EtcdServer)}}
 }
 
 type keptLog struct {

@@ -4,11 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"time"
 
+	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap/zapcore"
 
 	"coppice.dev/coppice/internal/support/durable"
+	"coppice.dev/coppice/internal/support/space"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -18,6 +24,28 @@ import (
 // allocates the end of its log again. This assumes that it tries that once more if its logger returns from Fatal.
 
 const cannotReadLog, cannotCommit = "failed to read WAL, cannot be repaired", "failed to commit tx"
+
+// startBytes is ample for the few pages that etcd writes as it starts.
+const startBytes = 256 << 10
+
+// reserveForStart allocates room at the end of the database, since the commits of a start cannot wait for it as later ones do.
+func reserveForStart(dir string) error {
+	path := datadir.ToBackendFileName(dir)
+	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return nil //nolint:nilerr // There may be none yet.
+	}
+	defer db.Close()
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := db.View(func(tx *bolt.Tx) error { return fileutil.Preallocate(file, tx.Size()+startBytes, false) }); space.RanOut(err) {
+		return fmt.Errorf("%w: %w", errDiskFull, err)
+	}
+	return nil
+}
 
 // fatalHook is what etcd's logger does in place of ending the process.
 type fatalHook struct {

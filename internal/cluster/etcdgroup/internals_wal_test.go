@@ -2,12 +2,14 @@ package etcdgroup
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -57,5 +59,28 @@ func TestZerosAreWrittenAheadOfTheLogAndNeverOverIt(t *testing.T) {
 	_, _, read, err := log.ReadAll()
 	if err != nil || !slices.EqualFunc(read, saved, func(a, b *raftpb.Entry) bool { return bytes.Equal(a.Data, b.Data) }) {
 		t.Errorf("%d entries of %d are read: %v", len(read), len(saved), err)
+	}
+}
+
+func TestALogGoesOnInFilesThatHadNoRoomInAdvance(t *testing.T) {
+	dir := t.TempDir()
+	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	supplySpares(dir, log, func(bool) bool { return false })
+	const count = 5
+	data := bytes.Repeat([]byte{'x'}, walSegmentBytes/2)
+	for index := range uint64(count) {
+		err = errors.Join(err, log.Save(new(raftpb.HardState), []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1), Data: data}}))
+	}
+	err = errors.Join(err, log.Close(), editLog(dir, func(_ *wal.WAL, _ *raftpb.HardState, entries []*raftpb.Entry) error {
+		if len(entries) != count {
+			t.Errorf("%d entries are read", len(entries))
+		}
+		return nil
+	}))
+	if files, _ := os.ReadDir(datadir.ToWALDir(dir)); err != nil || len(files) != 3 {
+		t.Errorf("it has left %v: %v", files, err)
 	}
 }

@@ -10,8 +10,12 @@ import (
 const (
 	// minFreeBytes is the room below which a member steps out, while it can still hand over and close its files.
 	minFreeBytes = 3 * walSegmentBytes
-	// lastFreeBytes is that room for a member that its group cannot spare. It allows for the next file of a log.
-	lastFreeBytes = walSegmentBytes + 4<<20
+	// Below lastFreeBytes, one that its group cannot do without gives back the room of its log's next file, and lives on that.
+	lastFreeBytes = 4 << 20
+	// plentyBytes is the least from which it takes that room again.
+	plentyBytes = minFreeBytes + walSegmentBytes
+	// minStartBytes is the least on which a member that is needed starts.
+	minStartBytes = 4 * startBytes
 	// newMemberBytes is what a member takes as it starts: two files of its log, and a database.
 	newMemberBytes = 2*walSegmentBytes + 4<<20
 )
@@ -43,19 +47,24 @@ func (h *Host) RoomForMembers() int {
 	return int((free - min(free, minFreeBytes)) / newMemberBytes)
 }
 
+// affordsSpare reports whether the next file of a log should have its room, given whether it has.
+func (h *Host) affordsSpare(allocated bool) bool {
+	if allocated {
+		return h.checkFree(lastFreeBytes) == nil
+	}
+	return h.checkFree(plentyBytes) == nil
+}
+
 // leaveFullDisk has the member step out. Disks tend to fill together, and it takes a quorum to read or to delete, so one
-// that is needed stays for as long as it can.
+// that is needed stays until a write finds no room.
 func (m *Member) leaveFullDisk(ctx context.Context, e *engine) {
 	for e.dozer.beat(ctx, maintainEvery) {
+		e.spare.review()
 		full := m.host.checkRoom()
 		if full == nil {
 			continue
 		}
-		leaves := m.host.checkFree(lastFreeBytes) != nil
-		if !leaves {
-			leaves, _ = m.tryToRetire(ctx, e)
-		}
-		if leaves {
+		if spared, _ := m.tryToRetire(ctx, e); spared {
 			m.interrupt(full)
 			return
 		}
@@ -65,7 +74,7 @@ func (m *Member) leaveFullDisk(ctx context.Context, e *engine) {
 // checkRoomToStart fails if leaveFullDisk would at once stop the member again.
 func (m *Member) checkRoomToStart(ctx context.Context) error {
 	full := m.host.checkFree(minFreeBytes + m.freedBytes() + m.host.freedBytesBefore(m.group))
-	if full == nil || m.host.checkFree(lastFreeBytes+m.freedBytes()) != nil {
+	if full == nil || m.host.checkFree(minStartBytes) != nil {
 		return full
 	}
 	if reports, _ := m.decide(ctx, m.host.client); reports.Leader() == "" && !reports[m.host.addr].empty() {

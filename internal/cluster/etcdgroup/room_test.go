@@ -1,6 +1,7 @@
 package etcdgroup_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,21 +15,73 @@ import (
 	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
-func TestAGroupWhoseDisksAreAllShortOfRoomKeepsJustAQuorum(t *testing.T) {
-	s := begin(t, 3)
+func (s *story) moveToSmallDisks(mib int) {
 	for i, n := range s.Nodes {
-		disk := spacetest.SmallDisk(t, 96)
+		disk := spacetest.SmallDisk(s.t, mib)
 		s.Stop(i)
 		s.must(exec.Command("cp", "-r", "--sparse=always", n.Dir+"/.", disk).Run())
 		n.Dir = disk
 		s.Restart(i)
-		t.Cleanup(func() { s.Stop(i) })
+		s.t.Cleanup(func() { s.Stop(i) })
 	}
+}
+
+// leaveFree has another program take the rest of each small disk.
+func (s *story) leaveFree(bytes int64) {
 	for _, n := range s.Nodes {
 		disk, err := space.Measure(n.Dir)
 		s.must(err)
-		s.must(os.WriteFile(filepath.Join(n.Dir, "filler"), make([]byte, disk.FreeBytes-28<<20), 0o600))
+		filler, err := os.OpenFile(filepath.Join(n.Dir, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		s.must(err)
+		_, _ = filler.Write(make([]byte, max(0, disk.FreeBytes-bytes))) // A member may have taken some meanwhile.
+		s.must(filler.Close())
 	}
+}
+
+func TestAGroupWhoseDisksHaveNoRoomAtAllGoesOnAndStartsAgainWithLittle(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s, all := begin(t, size), []int{0, 1, 2}[:size]
+			s.moveToSmallDisks(128)
+			s.leaveFree(0)
+			s.put([]byte("filler"), make([]byte, 1<<20))
+			s.write(3)
+
+			s.stop(all...)
+			s.leaveFree(2 << 20)
+			s.launch(all...)
+			s.write(3)
+
+			for _, n := range s.Nodes {
+				s.must(os.Remove(filepath.Join(n.Dir, "filler")))
+			}
+			s.catchUp(all...)
+			s.check(all...)
+			grouptest.Await(t, "the next file of the log to have its room again", func() bool {
+				spare, err := os.Stat(filepath.Join(s.dir(0), "member", "wal", "0.tmp"))
+				return err == nil && spare.Size() == etcdgroup.WALSegmentBytes
+			})
+		})
+	}
+}
+
+func TestAStartThatFindsNoRoomForItsCommitsIsOnlyPutOff(t *testing.T) {
+	s := begin(t, 1)
+	s.write(3)
+	disk := s.moveDatabaseToSmallDisk(0)
+	s.Stop(0)
+	s.must(etcdgroup.CompactDatabase(s.dir(0))) // So that it has no free pages.
+	free := spacetest.Fill(t, disk)
+	s.Launch(0)
+	grouptest.Await(t, "the member to try", s.Nodes[0].Member.HasSteppedOut)
+	free()
+	s.check(0)
+}
+
+func TestAGroupWhoseDisksAreAllShortOfRoomKeepsJustAQuorum(t *testing.T) {
+	s := begin(t, 3)
+	s.moveToSmallDisks(96)
+	s.leaveFree(28 << 20)
 	isOut := func(n *grouptest.Node) bool { return n.Member.Server() == nil }
 	grouptest.Await(t, "a member to step out", func() bool { return slices.ContainsFunc(s.Nodes, isOut) })
 	s.write(3)

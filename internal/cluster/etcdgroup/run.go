@@ -34,6 +34,9 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	defer m.retiring.Store(false)
 	keepsDisk := len(how.addrs) == 0 && !how.alone
 	wasProven := keepsDisk && !isUnproven(m.dir)
+	if err := reserveForStart(m.dir); err != nil {
+		return err
+	}
 	if err := markUnproven(m.dir); err != nil {
 		return err
 	}
