@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -186,6 +187,9 @@ func (n *node) lock(context.Context) error {
 func (n *node) connect(ctx context.Context) (err error) {
 	if n.creds, err = rpc.NewCredentials(n.cfg.Secret, n.cfg.secrets[1:]...); err != nil {
 		return badKey("secret-file", "%w", err)
+	}
+	if err := n.creds.WatchGeneration(rpc.VMClock); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Info("this node cannot ask its hypervisor whether it was loaded from a snapshot", "error", err)
 	}
 	n.gate = n.findGate()
 	if err := n.prove(); err != nil {

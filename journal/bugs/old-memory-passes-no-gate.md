@@ -19,7 +19,7 @@ We first called this impossible, since the third member "has heard nothing from 
 | A Lamport clock for each pair | Built first. It does not rise for a count that it has heard already, so a peer could have an answer since the snapshot and show nothing. The model has that case. |
 | **A count of the frames heard, which the peer sends back** | Chosen. One answer makes a witness. The model has 147,581 states, with no false alarm and no miss. |
 | A fresh random number in each frame sent | Not built. A machine that is resumed may draw the same numbers again, and a pair's several links would each need a list of them. |
-| Ask the hypervisor, by a VM generation ID | Not built, and we had no hypervisor to try it on. This alone would end the limit below. |
+| **Ask the hypervisor** | Added [later](#asking-the-hypervisor). It alone ends the limit below. |
 
 With the Lamport clock, on three real processes under pushes, we took back the counts of each in turn. Each restarted, and the cluster was healthy within 3 s. Pauses of 4 s restarted none.
 
@@ -43,3 +43,17 @@ Nor does it help that C has heard from B since the snapshot, unless that was an 
 
 So one answer is the least that can make a witness, and it is now enough. Two followers that are idle exchange one every two seconds or so.
 The model takes the links of the two to end when B is taken back, as TLS does to any that was used since.
+
+`TestAMemberWhoseMemoryIsTakenBackUnseenLosesNoWrite` shows this limit, and is expected to fail.
+
+## Asking the hypervisor
+
+The two pasts differ outside the machine. Some hypervisors, such as Firecracker, share a page with a counter that changes whenever the machine is loaded from a snapshot, before it runs again.
+Linux maps that as `/dev/vmclock0`. A node that can read it looks at the counter before it acts on a frame, and before it sends a message of Raft's. If that has changed, it falls silent and starts again.
+A message that passed the check before the snapshot is only a late one.
+
+The older VM generation ID would reach more hypervisors, but Linux keeps it to itself. And any notice that comes as an event can come after the vote.
+
+**Cost.** A machine that was only saved and loaded again restarts too. With another node dead, that can take an operator.
+
+**Test.** `TestAMemberWhoseHypervisorTellsOfTheSnapshotNeedsNoWitness` has a file in place of the page, whose layout is from the kernel's header. **No real device or snapshot has been tried.**

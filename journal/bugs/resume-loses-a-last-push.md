@@ -11,3 +11,4 @@
 **Cost.** Most resumes under load now leave a copy of the missing member's folder, and a warning that lasts until an operator deletes that. The push's packs are not kept, so it must be made again.
 
 **Test.** `TestAWriteThatAJumpHasPassedOverIsSetAsideAndNamed` and `TestAMemberThatRanThroughAResumeSetsItsTailAside` in `internal/cluster/etcdgroup`, and `TestStatusNamesTheRefsOfADiskThatWasRolledBackOver` in `test/operations`.
+`TestAResumeOnAnOldDiskKeepsTheLastWrite` shows the loss, and is expected to fail.

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // requireNamed waits until a node has set a disk aside, which must list a write, and none that the group has.
@@ -53,6 +55,22 @@ func TestAWriteThatAJumpHasPassedOverIsSetAsideAndNamed(t *testing.T) {
 			s.requireNamed(2, "last")
 			s.check(0, 1)
 		})
+	}
+}
+
+func TestAResumeOnAnOldDiskKeepsTheLastWrite(t *testing.T) {
+	knownbug.Expect(t, "resume-loses-a-last-push", "the last write is not served")
+	s := begin(t, 3)
+	s.catchUp(0, 1, 2)
+	s.stop(2, 0, 1)
+	s.must(etcdgroup.AppendWrite(s.dir(2), "last", s.dir(0), s.dir(1))) // Node 0 acknowledged it too, before its disk was put back.
+	s.launch(0, 1)
+	s.resume(0, 2)
+	s.write(1)
+	s.Restart(2)
+	reply, err := s.Nodes[2].Member.Server().Range(t.Context(), &pb.RangeRequest{Key: []byte("last"), Serializable: true})
+	if s.must(err); len(reply.Kvs) == 0 {
+		t.Error("the last write is not served, though its holder is back")
 	}
 }
 

@@ -331,57 +331,6 @@ func TestAGroupOutlastsTheLossOfAZoneJustAsAMemberMovesWithinIt(t *testing.T) {
 	})
 }
 
-// No test can take a process's memory back. So this sends the forgotten acknowledgement in the member's name, takes its counts
-// back, and ends its links, as TLS would. The group is idle, and the two followers then exchange nothing but Raft's messages.
-func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
-	t.Parallel()
-	aQuietMoment(t, "a leader outlasted its write", func() bool {
-		s := &story{Group: grouptest.Start(t, 3), t: t}
-		s.catchUp(0, 1, 2)
-		leader := s.Leader()
-		forgetful, witness := (leader+1)%3, (leader+2)%3
-		takeBack := s.Nodes[forgetful].Creds.SnapshotForTest()
-		heard := s.Nodes[forgetful].Creds.CountAt(s.Nodes[witness].Addr).Heard
-		grouptest.Await(t, "the followers to talk", func() bool { return s.Nodes[witness].Creds.CountAt(s.Nodes[forgetful].Addr).Seen > heard+1 })
-		server, b, c := s.etcd(leader), s.etcd(forgetful), s.etcd(witness)
-		from := uint64(b.MemberID())
-		for _, n := range s.Nodes {
-			n.Member.Deafen()
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		written := make(chan error, 1)
-		go func() {
-			_, err := server.Put(ctx, &pb.PutRequest{Key: key(0), Value: value(0)})
-			written <- err
-		}()
-		for status := server.Raft.Status(); len(written) == 0; time.Sleep(time.Millisecond) {
-			_, last := s.Nodes[leader].Member.Position()
-			_ = server.Raft.Step(ctx, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from, To: &status.ID, Term: status.Term, Index: &last})
-		}
-		s.Stop(leader)
-		if <-written != nil {
-			return false
-		}
-		s.acked++
-		t.Cleanup(s.Nodes[forgetful].Member.CutCalls())
-		t.Cleanup(s.Nodes[witness].Member.CutCalls())
-		takeBack()
-		b.Transport.Resume()
-		c.Transport.Resume()
-		for end := time.Now().Add(8 * timeouts.Election); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-			if b.Leader() == b.MemberID() || c.Leader() == c.MemberID() {
-				t.Fatal("a member that lacks an acknowledged write was elected")
-			}
-		}
-		grouptest.Await(t, "the member to notice", s.Nodes[forgetful].Creds.HasForgotten)
-		s.stop(forgetful, witness)
-		s.launch(0, 1, 2)
-		s.check(0, 1, 2)
-		return true
-	})
-}
-
 func TestARemovedMemberLeavesThoughOnlyOthersCanCallTheLeader(t *testing.T) {
 	s := begin(t, 3)
 	old := (s.Leader() + 1) % 3

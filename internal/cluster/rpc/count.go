@@ -12,8 +12,8 @@ import "errors"
 //	B has heard 4 ---- snapshot ---- hears a call, answers 5 ---------------- back at 4, is told of 5: it has forgotten
 //	C                         calls                          has seen 5
 
-// ErrForgot means that a peer has heard more from this process than the process remembers.
-var ErrForgot = errors.New("this node's memory is older than what a peer has seen of it, as after a snapshot is resumed")
+// ErrForgot means that a peer has heard more from this process than the process remembers, or may have.
+var ErrForgot = errors.New("this node's memory may be older than what its peers have seen of it, as after a snapshot is resumed")
 
 // Count is what one process knows of its exchanges with another. Each frame carries its sender's.
 type Count struct {
@@ -55,11 +55,16 @@ func (c *Credentials) hear(from *process, theirs Count) error {
 	return nil
 }
 
-// Forgotten is closed once a peer has shown that this process's memory was taken back.
+// Forgotten is closed once a peer or the hypervisor has shown that this process's memory was taken back.
 func (c *Credentials) Forgotten() <-chan struct{} { return c.forgotten.Done() }
 
 // HasForgotten reports whether Forgotten is closed. The process must then neither vote nor answer.
-func (c *Credentials) HasForgotten() bool { return c.forgotten.Err() != nil }
+func (c *Credentials) HasForgotten() bool {
+	if c.generation.Load().hasChanged() {
+		c.forget()
+	}
+	return c.forgotten.Err() != nil
+}
 
 // CountAt returns the count of the process that was last met at an address.
 func (c *Credentials) CountAt(addr string) Count {

@@ -58,6 +58,8 @@ type Credentials struct {
 	// forgotten ends when one of those shows that this process's memory was taken back.
 	forgotten context.Context
 	forget    context.CancelFunc
+	// generation, if it is watched, can show that too.
+	generation atomic.Pointer[generation]
 }
 
 type certified struct {
