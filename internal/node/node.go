@@ -134,7 +134,7 @@ func (n *node) live(ctx, running context.Context) error {
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.checkFormat, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
 		n.followFormat, n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startQuotas, n.startWorker,
-		n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
+		n.awaitCatalog, n.startGateway, n.catchUp, n.compareClocks, n.serve,
 	} {
 		if err := step(running); err != nil {
 			n.fail(err)
@@ -253,6 +253,12 @@ func (n *node) startCatalog(context.Context) (err error) {
 
 func (n *node) startClock(context.Context) error {
 	n.background(clock.Start(n.cfg.Advertise, n.catalog, n.client, n.server).Run)
+	return nil
+}
+
+// compareClocks keeps the first requests from being stamped by this node's clock alone. One that reaches no other can store nothing.
+func (n *node) compareClocks(ctx context.Context) error {
+	_, _, _ = clock.Stamp(ctx, 0)
 	return nil
 }
 

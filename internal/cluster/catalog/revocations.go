@@ -55,7 +55,7 @@ func (m *replica) revocations(of auth.Allowance) (live, kept int, swept []row) {
 			continue
 		}
 		switch charged := c.ChargedTo(); {
-		case now.Sub(c.Expires) > revocationLife:
+		case clock.Since(c.Expires) > revocationLife:
 			swept = append(swept, row{Key: credentialPrefix + id})
 		case charged == of && c.Expires.After(now):
 			live, kept = live+1, kept+1

@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
 )
 
 func TestRevocationsAreBoundedForEachRootAndSweptOnceSpent(t *testing.T) {
@@ -30,6 +31,18 @@ func TestRevocationsAreBoundedForEachRootAndSweptOnceSpent(t *testing.T) {
 	must(0, c.RevokeMinted(t.Context(), revocation(2, 2, time.Hour), auth.Identity{Minted: spent.ID}))
 	if c.Credential(spent.ID) != nil || c.Credential(mayHaveChanges.ID) == nil {
 		t.Error("the wrong revocations were swept")
+	}
+}
+
+func TestARevocationIsNotSweptByTheLaterOfTwoClocks(t *testing.T) {
+	c, admin := NewMemory(cluster.State{}), auth.Identity{Grant: auth.Grant{Access: auth.Admin}}
+	revoke := func(id string) {
+		must(0, c.RevokeMinted(t.Context(), auth.Credential{ID: id, Kind: auth.KindRevocation, Expires: time.Now().Add(time.Hour)}, admin))
+	}
+	revoke("0000000000000001.leaked")
+	clock.Suppose(0, 2*revocationLife, func() { revoke("0000000000000001.done") })
+	if c.Credential("0000000000000001.leaked") == nil {
+		t.Error("a token that has yet to expire is no longer revoked")
 	}
 }
 

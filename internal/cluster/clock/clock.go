@@ -11,6 +11,9 @@
 //	12:00  12:00   15 days on  12:00      12:00
 //	12:00  09:00   (down)      12:00      09:00
 //
+// Nodes of one zone may share a machine or a time server, so each zone has one vote. A monotonic clock can leap too, and that
+// looks like a pause. So after either, nothing ages until the next comparison.
+//
 // That leaves a machine whose clocks both stood still, such as a suspended virtual machine. So an agreement carries the
 // epoch in which it was made, and shards refuse a stamp from one that is below their watermark (I5).
 //
@@ -67,7 +70,9 @@ func Stamp(ctx context.Context, watermark cluster.Epoch) (time.Time, cluster.Epo
 // Suppose is for tests. While do runs, the true time is taken to lie between early and late after the wall clock.
 func Suppose(early, late time.Duration, do func()) {
 	s := &Synchronizer{}
-	s.agreed.Store(&agreement{at: time.Now(), early: early, late: late, epoch: math.MaxUint32})
+	a := &agreement{at: time.Now(), early: early, late: late, epoch: math.MaxUint32}
+	a.steadyFor.Store(math.MaxInt64 / 2)
+	s.agreed.Store(a)
 	usual := synchronizer.Get().Swap(s)
 	defer synchronizer.Get().Store(usual)
 	do()
@@ -80,13 +85,33 @@ type agreement struct {
 	early, late time.Duration
 	// epoch was known before the comparison began.
 	epoch cluster.Epoch
+	// steadyFor is how long after at the monotonic clock has been seen to run with no step of over maxStep.
+	steadyFor atomic.Int64
 }
+
+// maxStep is the most by which a leap of one machine's clocks can age anything. It outlasts a comparison.
+const maxStep = 10 * time.Second
+
+// vouchedFor is how much time the monotonic clock can be trusted to have counted since at.
+func (a *agreement) vouchedFor() time.Duration { return time.Duration(a.steadyFor.Load()) + maxStep }
+
+// step notes the monotonic clock, and reports whether it has run steadily ever since the agreement.
+func (a *agreement) step() (isSteady bool) {
+	elapsed := time.Since(a.at)
+	if isSteady = elapsed <= a.vouchedFor(); isSteady {
+		a.steadyFor.Store(int64(elapsed))
+	}
+	return isSteady
+}
+
+// now is the wall clock as the monotonic one continues it, so a step of the first since then makes no difference.
+func (a *agreement) now() time.Time { return a.at.Add(time.Since(a.at)) }
 
 func (a *agreement) bounds() (earliest, latest time.Time) {
 	if a.epoch == 0 {
 		return time.Time{}, time.Now().Round(0)
 	}
 	// Round drops the monotonic reading, which means nothing beside a stamp from another node.
-	now := a.at.Round(0).Add(time.Since(a.at))
-	return now.Add(a.early), now.Add(a.late)
+	at, elapsed := a.at.Round(0), time.Since(a.at)
+	return at.Add(min(elapsed, a.vouchedFor()) + a.early), at.Add(elapsed + a.late)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -53,5 +54,56 @@ func TestANodeAgesAndStampsNothingOnItsOwnWord(t *testing.T) {
 		if _, epoch, err := Stamp(context.Background(), cluster.Epoch(watermark)); epoch != want || err != nil {
 			t.Errorf("above watermark %d a stamp relies on epoch %d: %v", watermark, epoch, err)
 		}
+	}
+}
+
+func TestALeapOfTheMonotonicClockAgesNothingButItsSteadyRunDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &agreement{at: time.Now(), epoch: 1}
+		for range time.Hour / time.Second {
+			time.Sleep(time.Second)
+			a.step()
+		}
+		before, _ := a.bounds()
+		if !before.Equal(time.Now()) {
+			t.Errorf("after a steady hour it is %v behind", time.Since(before))
+		}
+		time.Sleep(wrong)
+		for range 3 {
+			if earliest, latest := a.bounds(); earliest.Sub(before) > maxStep || latest.Before(time.Now()) || a.step() {
+				t.Errorf("the leap has aged things by %v", earliest.Sub(before))
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// This node and its neighbour share a clock, which is fast. The neighbour is the only member of the catalog that answers.
+func TestTwoNodesOfOneZoneDoNotOutvoteTheOtherZones(t *testing.T) {
+	creds := rpctest.Credentials(t)
+	state := &fixed{Replicas: 3, Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{9: {Addr: "self", Zone: "a"}}}
+	for i, peer := range []struct {
+		zone   string
+		offset time.Duration
+	}{{"a", 0}, {"b", -wrong}, {"c", -wrong}} {
+		port, server := rpctest.NewPort(t), rpc.NewServer(creds)
+		rpc.HandleJSON(server, methodRead, func(context.Context, struct{}) (reading, error) {
+			wall := time.Now().Add(peer.offset)
+			return reading{wall, wall, wall}, nil
+		})
+		go server.Serve(port.Listen())
+		defer server.Close()
+		state.Nodes[cluster.NodeID(i)] = cluster.Node{Addr: port.Addr, Zone: peer.zone}
+	}
+	state.CatalogMembers = []string{state.Nodes[0].Addr}
+	server := rpc.NewServer(creds)
+	calls := rpc.NewClient(creds, "self", server)
+	defer calls.Close()
+	defer synchronizer.Get().Store(nil)
+	Start("self", state, calls, server)
+
+	rpctest.Eventually(t, "a comparison", func() bool { _, _, err := Stamp(t.Context(), 0); return err == nil })
+	if age := Since(time.Now().Add(-wrong)); age > time.Hour {
+		t.Errorf("a stamp that the other zones have just made is %v old", age)
 	}
 }

@@ -28,9 +28,9 @@ const (
 	readTimeout  = 2 * time.Second
 	// sparesAsked is how many other nodes are asked if the catalog group's members do not decide it.
 	sparesAsked = 4
-	// Two clocks agree if they are within tolerance. One that is off by wrongAfter is reported.
+	// Two clocks agree if they are within tolerance. One that is off by WrongAfter is reported.
 	tolerance  = 100 * time.Millisecond
-	wrongAfter = 5 * time.Second
+	WrongAfter = 5 * time.Second
 )
 
 // ErrAlone means that no other node would tell the time.
@@ -67,10 +67,12 @@ func Start(self string, catalog cluster.Source, calls *rpc.Client, server *rpc.S
 // Run keeps the agreement fresh until ctx ends. If no one answers, the last one stands.
 func (s *Synchronizer) Run(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = lookEvery {
-		if epoch := s.catalog.State().Epoch; s.agreed.Load().epoch < epoch {
+		a, epoch := s.agreed.Load(), s.catalog.State().Epoch
+		isSteady, isUndecided := a.step(), a.late-a.early >= WrongAfter
+		if a.epoch < epoch {
 			_, _ = s.agreeIn(ctx, epoch)
-		} else if epoch > 0 && time.Since(s.agreed.Load().at) >= compareEvery {
-			_ = s.compare(ctx, s.agreed.Load().epoch)
+		} else if isDue := !isSteady || isUndecided || time.Since(a.at) >= compareEvery; isDue && epoch > 0 {
+			_ = s.compare(ctx, a.epoch)
 		}
 	}
 }
@@ -91,30 +93,31 @@ func (s *Synchronizer) agreeIn(ctx context.Context, epoch cluster.Epoch) (_ *agr
 
 // compare makes a new agreement, in an epoch that has begun.
 func (s *Synchronizer) compare(ctx context.Context, epoch cluster.Epoch) error {
-	state, at := s.catalog.State(), time.Now()
-	votes := s.gather(ctx, state.CatalogMembers, []vote{s.read().vote(at, time.Now())})
-	if !decisive(votes) {
-		votes = s.gather(ctx, spares(state), votes)
+	state := s.catalog.State()
+	a := &agreement{at: time.Now(), epoch: max(epoch, state.Epoch)}
+	b := newBallot(state)
+	b.cast(s.self, s.read().vote(a.at, a.now()))
+	if s.gather(ctx, a, b, state.CatalogMembers); !decisive(b.votes) {
+		s.gather(ctx, a, b, spares(state, b))
 	}
-	if len(votes) == 1 && state.Replicas != 1 {
+	if len(b.votes) == 1 && state.Replicas != 1 {
 		return ErrAlone
 	}
-	a := &agreement{at: at, epoch: max(epoch, state.Epoch)}
-	a.early, a.late = decide(votes)
+	a.early, a.late = decide(b.votes)
 	s.agreed.Store(a)
 
 	off := max(a.early.Abs(), a.late.Abs())
 	clockError.Set(off.Seconds())
-	if off >= wrongAfter {
+	if off >= WrongAfter {
 		s.complaints.Do(func() { slog.Warn("this node's clock disagrees with the other nodes'", "by", off) })
 	}
 	return nil
 }
 
-// spares returns a few nodes outside the catalog group.
-func spares(state *cluster.State) (addrs []string) {
+// spares returns a few nodes outside the catalog group, whose votes would count.
+func spares(state *cluster.State, b *ballot) (addrs []string) {
 	for _, n := range state.Nodes {
-		if !n.Dead && !slices.Contains(state.CatalogMembers, n.Addr) {
+		if !n.Dead && !slices.Contains(state.CatalogMembers, n.Addr) && !b.hasVoted(n.Addr) {
 			addrs = append(addrs, n.Addr)
 		}
 	}
@@ -122,32 +125,32 @@ func spares(state *cluster.State) (addrs []string) {
 	return addrs[:min(len(addrs), sparesAsked)]
 }
 
-// gather adds other nodes' votes, until they are decisive or no more will come.
-func (s *Synchronizer) gather(ctx context.Context, addrs []string, votes []vote) []vote {
+// gather adds other nodes' votes, as offsets from the clock of an agreement, until they are decisive or no more will come.
+func (s *Synchronizer) gather(ctx context.Context, a *agreement, b *ballot, addrs []string) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == s.self })
-	answers := make(chan *vote, len(addrs))
+	type answer struct {
+		addr string
+		vote vote
+		err  error
+	}
+	addrs = slices.DeleteFunc(slices.Clone(addrs), b.hasVoted)
+	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
 		go func() {
-			sent := time.Now()
+			sent := a.now()
 			r, err := rpc.CallJSON[reading](ctx, s.calls, addr, methodRead, struct{}{})
-			if err != nil {
-				answers <- nil
-				return
-			}
-			answers <- new(r.vote(sent, time.Now()))
+			answers <- answer{addr, r.vote(sent, a.now()), err}
 		}()
 	}
 	for range addrs {
-		if v := <-answers; v != nil {
-			votes = append(votes, *v)
+		if next := <-answers; next.err == nil {
+			b.cast(next.addr, next.vote)
 		}
-		if decisive(votes) {
+		if decisive(b.votes) {
 			break
 		}
 	}
-	return votes
 }
 
 // reading is a node's wall clock, and the bounds of its cluster time at that moment.
@@ -160,33 +163,4 @@ func (s *Synchronizer) read() reading {
 		return reading{wall, earliest, latest}
 	}
 	return reading{wall, wall, wall}
-}
-
-// vote is a reading as offsets from this node's wall clock.
-type vote struct{ wall, early, late time.Duration }
-
-// vote gives the least offsets that fit a reading taken between two moments. So clocks that are in step
-// are left exactly as they are, however slow the network.
-func (r reading) vote(sent, received time.Time) vote {
-	offset := func(t time.Time) time.Duration { return max(0, t.Sub(received)) + min(0, t.Sub(sent)) }
-	return vote{offset(r.Wall), offset(r.Earliest), offset(r.Latest)}
-}
-
-// decisive reports whether one wrong clock among some votes would make no difference.
-func decisive(votes []vote) bool {
-	return len(votes) > 2 || len(votes) == 2 && (votes[0].wall-votes[1].wall).Abs() <= tolerance
-}
-
-// decide returns bounds that hold the true time if at most one of the voters has a wrong clock.
-func decide(votes []vote) (early, late time.Duration) {
-	if len(votes) == 2 && !decisive(votes) {
-		// What the two agreed while a third could be heard outweighs their wall clocks.
-		return min(votes[0].early, votes[1].early), max(votes[0].late, votes[1].late)
-	}
-	walls := make([]time.Duration, len(votes))
-	for i, v := range votes {
-		walls[i] = v.wall
-	}
-	slices.Sort(walls)
-	return walls[(len(walls)-1)/2], walls[len(walls)/2]
 }

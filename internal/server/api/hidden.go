@@ -3,11 +3,13 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // HiddenRepo is a repository that has been deleted, or is not yet restored.
@@ -43,8 +45,12 @@ func (s *server) listHiddenRepos(ctx context.Context, _ request) (HiddenRepos, e
 }
 
 func (s *server) deleteRepo(ctx context.Context, r request) (deleted HiddenRepo, _ error) {
-	err := s.editRepo(ctx, r, func(state *cluster.State, repo *cluster.Repo) error {
-		state.Hide(repo, cluster.Hidden{Phase: cluster.Deleted, Name: repo.Name, Since: clock.Now()})
+	now, _, err := clock.Stamp(ctx, s.Catalog.State().Epoch) // Its grace period must not rest on this node's clock alone.
+	if err != nil {
+		return deleted, fmt.Errorf("%w: %w", refstore.ErrUnavailable, err)
+	}
+	err = s.editRepo(ctx, r, func(state *cluster.State, repo *cluster.Repo) error {
+		state.Hide(repo, cluster.Hidden{Phase: cluster.Deleted, Name: repo.Name, Since: now})
 		deleted = hiddenRepoOf(state, repo)
 		return nil
 	})

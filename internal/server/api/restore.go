@@ -94,6 +94,10 @@ func (s *server) tipToRestore(ctx context.Context, r request, current *refdb.Rec
 			"or its history has been purged, or given up for want of disk space",
 			current.Ref(), s.Catalog.State().Grace)
 	}
+	if len(pins) > 1 && pins[0].Time.After(clock.Now().Add(clock.WrongAfter)) {
+		return object.ID{}, conflict("nothing was changed, since a clock was wrong at a force-push or deletion of %s, and it cannot be told which "+
+			"came last; name the commit, as in: coppice ref restore %s %[1]s %[3]v", current.Ref(), r.Repo.Name, pins[1].Tip)
+	}
 	if undone >= 0 {
 		if current.Tip == pins[undone].Tip {
 			return current.Tip, nil
