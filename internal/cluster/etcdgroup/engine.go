@@ -33,7 +33,7 @@ const (
 	// walSegmentBytes is allocated twice over, in advance, by each member.
 	walSegmentBytes = 16 << 20
 	// catchUpEntries is how far a member may fall behind before it needs a whole copy. They are
-	// all in memory, and one entry of a busy shard holds hundreds of swaps.
+	// all in memory, and one entry of a busy shard holds hundreds of swaps. A trimmer bounds their bytes.
 	catchUpEntries = 5000
 	// etcd lets no one read or apply while it syncs its database, which by default is ten times a second. The log is what
 	// makes a write durable, so the database is synced only after so long, or so many changes. But see syncDatabase.
@@ -57,6 +57,7 @@ type engine struct {
 	keeper   *keeper
 	dozer    *dozer
 	spare    *spareFile
+	trimmer  *trimmer
 	// stopClock ends the ticks.
 	stopClock func()
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.

@@ -414,3 +414,30 @@ func (m *Member) Refound(ctx context.Context, heardOf uint64) error {
 	_, err := m.refound(ctx, newHistory{Reached: Reached{0: heardOf}})
 	return err
 }
+
+const KeptLogSteps = keptLogSteps
+
+// SetLogStep takes a running member.
+func (m *Member) SetLogStep(bytes int64) { m.engine.Load().trimmer.stepBytes.Store(bytes) }
+
+func bytesOf(entries []*raftpb.Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += len(entry.Data)
+	}
+	return bytes
+}
+
+// LogBytesInMemory takes a running member that is at rest.
+func (m *Member) LogBytesInMemory() int {
+	log := *raftLogOf(m.engine.Load().EtcdServer)
+	first, _ := log.FirstIndex()
+	last, _ := log.LastIndex()
+	entries, _ := log.Entries(first, last+1, 1<<40)
+	return bytesOf(entries)
+}
+
+// LogBytesAtStart takes a stopped member.
+func LogBytesAtStart(dir string) (int, error) {
+	_, entries, err := readEntries(dir)
+	return bytesOf(entries), err
+}

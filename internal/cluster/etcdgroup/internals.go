@@ -16,6 +16,7 @@ package etcdgroup
 //	internals_log.go        reading and editing a stopped member's log
 //	internals_wal.go        writing zeros ahead of the log
 //	internals_spare.go      the next file of the log
+//	internals_trim.go       bounding the log by bytes
 //	internals_database.go   inspecting a stopped member's database
 //	internals_copy.go       sending and receiving a copy of the leader's database
 //	internals_checksum.go   checksums beneath etcd's store

@@ -62,6 +62,7 @@ func sealed(entries []*raftpb.Entry) []*raftpb.Entry {
 type applier struct {
 	apply.UberApplier
 	store *checkedStore
+	log   *trimmer
 	// hasRoom reports whether etcd would neither refuse nor alarm for a transaction of some length.
 	hasRoom func(bytes int) bool
 	// writes is memory for each decision's.
@@ -70,7 +71,8 @@ type applier struct {
 
 // interceptApplier must be called after interceptDatabase, and before the server starts.
 func (e *engine) interceptApplier() {
-	a := &applier{store: e.store, hasRoom: func(bytes int) bool {
+	e.trimmer = newTrimmer(e.EtcdServer)
+	a := &applier{store: e.store, log: e.trimmer, hasRoom: func(bytes int) bool {
 		return len(e.Alarms()) == 0 && e.store.database.Load().Size()+maxCostPerByte*int64(bytes) < e.Cfg.QuotaBackendBytes
 	}}
 	indexer := applyingOf(e.EtcdServer)
@@ -97,6 +99,7 @@ func (a *applier) Apply(r *apply.InternalRaftRequestWrapper, isNew membership.Sh
 	if !bool(isNew) || !in.take(sealedField, protowire.BytesType) {
 		return a.UberApplier.Apply(r, isNew)
 	}
+	a.log.applying(len(in.bytes))
 	if a.hasRoom(len(in.bytes)) {
 		if reply := a.applyPlain(in.bytes); reply != nil {
 			return &apply.Result{Resp: reply}

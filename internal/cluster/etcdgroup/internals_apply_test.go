@@ -51,7 +51,9 @@ func newAppliers(t testing.TB) (*applier, *etcdsApplier) {
 		t.Fatal(err)
 	}
 	etcds := &etcdsApplier{store: store}
-	return &applier{UberApplier: etcds, store: store, hasRoom: func(int) bool { return true }}, etcds
+	log := newTrimmer(nil)
+	log.stepBytes.Store(1 << 62)
+	return &applier{UberApplier: etcds, store: store, log: log, hasRoom: func(int) bool { return true }}, etcds
 }
 
 func entryOf(request *pb.TxnRequest, sideloads int) *raftpb.Entry {
