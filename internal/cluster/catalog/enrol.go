@@ -17,11 +17,17 @@ type enrolment struct {
 	CachedCheck int64
 	// AllowOneReplica is the node's flag. The cluster keeps it.
 	AllowOneReplica bool `json:",omitempty"`
+	// LastShard is the highest of which the node has data. The catalog has given that id out, unless it was put back from an earlier day.
+	LastShard cluster.ShardID `json:",omitempty"`
 }
 
 // enrol tries the enrolment on this node's own copy first, which must be current. That explains a refusal, and most restarts change nothing.
 func (a *Agent) enrol(ctx context.Context) error {
-	e := enrolment{a.cfg.Self, a.cachedID, a.cachedCheck, a.cfg.AllowOneReplica}
+	lastShard, err := a.cfg.Host.LastShard()
+	if err != nil {
+		return err
+	}
+	e := enrolment{a.cfg.Self, a.cachedID, a.cachedCheck, a.cfg.AllowOneReplica, lastShard}
 	for {
 		_, listed := a.Self()
 		if rows, err := editRows(a.State(), e.apply); err != nil || len(rows) == 0 {
@@ -71,6 +77,9 @@ func (e enrolment) apply(s *cluster.State) error {
 		self.ID = s.LastNode
 	}
 	s.Nodes[self.ID] = self
+	if e.LastShard > s.LastShard { // Or a shard of that other history would be taken for a new one. Other nodes may have later ones.
+		s.LastShard = e.LastShard + cluster.ShardID(resumeLeap.nodesAndShards)
+	}
 	endReservation(s, self.ID)
 	if e.CachedID != 0 && e.CachedCheck != s.Redundancy.Since {
 		s.BeginRedundancyCheck() // Its copy was old, and it may have placed packs by that.

@@ -141,6 +141,18 @@ func (h *Host) Stores(g Group) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// LastShard returns the highest shard of which this node has data, or a note. It is zero if there is none.
+func (h *Host) LastShard() (last Group, _ error) {
+	files, err := os.ReadDir(h.dir)
+	for _, file := range files {
+		var shard Group
+		if _, notShard := fmt.Sscanf(file.Name(), shardPrefix+"%d", &shard); notShard == nil {
+			last = max(last, shard)
+		}
+	}
+	return last, err
+}
+
 // IsFull reports whether the disk lacks the room that a member needs.
 func (h *Host) IsFull() bool { return errors.Is(h.checkRoom(), errDiskFull) }
 
