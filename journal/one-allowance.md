@@ -54,6 +54,6 @@ the kinds that were known then. Two things were still wrong.
 
 The pool grew from three eighths, since [queued changes and administrators](bugs/some-memory-was-outside-the-allowance.md) came into it.
 
-**What is not in the sum.** The stores, idle connections, HTTP/2's windows (512 MiB at most), short bodies (128 MiB), peers' handshakes (128 MiB), and the workers' scans
-([but no longer their rewrites](bugs/workers-fsck-and-plans-took-uncounted-memory.md)) share the rest with the collector's room. Only the backstop covers these, and it cannot stop one huge allocation.
+**What is not in the sum.** The stores, idle connections, HTTP/2's windows (512 MiB at most), short bodies (128 MiB), and peers' handshakes (128 MiB)
+([but no longer the workers](bugs/workers-fsck-and-plans-took-uncounted-memory.md)) share the rest with the collector's room. Only the backstop covers these, and it cannot stop one huge allocation.
 A node of under 3.5 GiB still gives requests 1,280 MiB, so that the largest can run.

@@ -88,29 +88,29 @@ func (b *bucketOwner) scanBucket(ctx context.Context) (time.Duration, error) {
 		}
 		return err
 	}
-	for slots := b.slots(b.Catalog.State()); len(slots) > 0; {
-		scan, err := b.scanSlots(ctx, nil, slots, func(scan *shardScan, r *refdb.Record) {
-			for _, k := range r.Line.Packs {
-				if mayChange := k.Lost || markable(r); !k.InBucket() || !mayChange {
-					continue
-				}
-				bytes += k.Size + scrubRequestBytes
-				found := linePack{line: r.Line.Name, pack: k}
-				_, found.wasWithheld = b.withheld.Load(k.Name)
-				if failedBefore := k.Lost || found.wasWithheld; failedBefore || scan.inventory.lacksInBucket(k.Location) {
-					scan.suspects.add(found)
-				} else if b.scrubs(k.Name) && len(scrub) < maxFindings {
-					scrub = append(scrub, found)
-				}
+	examineLine := func(scan *shardScan, r *refdb.Record) {
+		for _, k := range r.Line.Packs {
+			if mayChange := k.Lost || markable(r); !k.InBucket() || !mayChange {
+				continue
 			}
-		})
+			bytes += k.Size + scrubRequestBytes
+			found := linePack{line: r.Line.Name, pack: k}
+			_, found.wasWithheld = b.withheld.Load(k.Name)
+			if failedBefore := k.Lost || found.wasWithheld; failedBefore || scan.inventory.lacksInBucket(k.Location) {
+				scan.suspects.add(found)
+			} else if b.scrubs(k.Name) && len(scrub) < maxFindings {
+				scrub = append(scrub, found)
+			}
+		}
+	}
+	for scan, err := range b.scanSlots(ctx, nil, b.slots(b.Catalog.State()), examineLine) {
 		if err != nil {
 			return b.pace().rest(scanned, b.shards()), err
 		}
 		failure = errors.Join(failure, scan.spareUnreadable())
 		b.deleteScannedOrphans(ctx, scan)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, readBack)
-		scanned, slots = scanned+scan.records+scan.inventory.copies, slots[len(scan.inventory.slots):]
+		scanned += scan.records + scan.inventory.copies
 	}
 
 	width := uint32(min(max(minScrubBytes*scrubSlices/max(bytes, 1), 1), scrubSlices))

@@ -94,12 +94,14 @@ func (c *compressor) run(ctx context.Context, k line.Pack) error {
 	if err != nil {
 		return err
 	}
-	held := min(coldCacheBytes, usualExpansion*k.Size) + coldEntryBytes*int64(all.Count())
-	held = min(held, budget.Push.MemoryBytes) // A small node could never give more.
+	needed := min(coldCacheBytes, usualExpansion*k.Size) + coldEntryBytes*int64(all.Count())
+	held := min(needed, budget.Push.MemoryBytes) // A small node could never give more, so the rest is only counted.
 	if err := budget.Hold(ctx, held); err != nil {
 		return err
 	}
 	defer budget.Release(ctx, held)
+	leave := budget.Memory.Occupy(needed - held)
+	defer leave()
 	c.written, c.similar, c.rested = make([]written, all.Count()), newResemblance(int(all.Count())), time.Now()
 	for at := k.After + 1; at <= k.Last; at++ {
 		if err := c.writePosition(ctx, at); err != nil {

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// maxInventoryPacks bounds a scan's memory, at about 150 bytes a pack. A shard that has more
+	// maxInventoryPacks bounds a scan's memory, at about stockBytes a pack. A shard that has more
 	// is scanned a few slots at a time.
 	maxInventoryPacks = 400_000
+	stockBytes        = 150
 	slotsPerListing   = 128
 	listingPage       = 4096
 	// bucketListings is how many slots of the bucket are listed at a time.

@@ -102,14 +102,13 @@ func (m *roomMaker) deleteOrphansEarly(ctx context.Context) (time.Duration, erro
 	state, scanned := m.Catalog.State(), 0
 	for _, shard := range shardsOf(state) {
 		s := newShardOwner(m.Worker, shard)
-		for slots := s.slots(state); len(slots) > 0; {
-			scan, err := s.scanSlots(ctx, ids, slots, func(*shardScan, *refdb.Record) {})
+		for scan, err := range s.scanSlots(ctx, ids, s.slots(state), func(*shardScan, *refdb.Record) {}) {
 			if err != nil {
 				return makeRoomEvery, err
 			}
 			_ = scan.spareUnreadable() // The shard's own scan reports those.
 			s.deleteScannedOrphans(ctx, scan)
-			slots, scanned = slots[len(scan.inventory.slots):], scanned+scan.scanned()
+			scanned += scan.scanned()
 		}
 	}
 	return eager.rest(scanned, 1), nil

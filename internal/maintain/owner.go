@@ -59,12 +59,12 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 	stroll := newStroll(s.shards())
 	var large movables
 	var forBucket []*refdb.Record
-	for slots := s.slots(state); len(slots) > 0; {
-		scan, err := s.scanSlots(ctx, ids, slots, func(scan *shardScan, r *refdb.Record) {
-			s.examineLine(scan, r)
-			large.add(scan, r)
-			stroll.step(ctx)
-		})
+	examineLine := func(scan *shardScan, r *refdb.Record) {
+		s.examineLine(scan, r)
+		large.add(scan, r)
+		stroll.step(ctx)
+	}
+	for scan, err := range s.scanSlots(ctx, ids, s.slots(state), examineLine) {
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
 		}
@@ -75,7 +75,6 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 		repairs.request(scan.needRepair)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, s.readBack)
 		s.actOn(ctx, scan)
-		slots = slots[len(scan.inventory.slots):]
 	}
 	first := s.round.holders == nil
 	s.round.holders = holders

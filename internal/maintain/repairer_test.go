@@ -213,8 +213,10 @@ func TestAScanDoesNotWaitForAllPinsToExpire(t *testing.T) {
 		began, expired := time.Now(), make(chan int)
 		go func() { expired <- s.reclaimBetweenScans(t.Context(), grace, groups, 0) }()
 		time.Sleep(swap / 2)
-		if _, err := s.scanSlots(t.Context(), nil, s.slots(w.State()), s.examineLine); err != nil {
-			t.Error(err)
+		for _, err := range s.scanSlots(t.Context(), nil, s.slots(w.State()), s.examineLine) {
+			if err != nil {
+				t.Error(err)
+			}
 		}
 		if waited := time.Since(began); waited != swap {
 			t.Errorf("the scan ended after %v", waited)

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // shardScan is what one pass over a shard's records found, for some of its slots.
@@ -41,24 +43,32 @@ type shardScan struct {
 	untidy    findings[compactionRequest]
 }
 
-// scanSlots covers as many of the slots as an inventory can hold. It passes examineLine each record that
-// has a line.
+// scanSlots covers some slots in parts, each as large as an inventory can hold. It passes examineLine each record that
+// has a line. The node counts a part's memory until the next begins.
 func (s *shardOwner) scanSlots(
 	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, examineLine func(*shardScan, *refdb.Record),
-) (scan *shardScan, err error) {
-	if err := s.scanning.Acquire(ctx, sideBySide); err != nil {
-		return nil, err
+) iter.Seq2[*shardScan, error] {
+	return func(yield func(*shardScan, error) bool) {
+		for more := true; more && len(slots) > 0; {
+			if err := s.scanning.Acquire(ctx, sideBySide); err != nil {
+				yield(nil, err)
+				return
+			}
+			release := sync.OnceFunc(func() { s.scanning.Release(sideBySide) })
+			inv := s.takeInventory(ctx, ids, slots, s.inBucket)
+			leave := budget.Memory.Occupy(stockBytes * int64(len(inv.packs)))
+			scan, err := s.scanAgainst(ctx, s.shard, inv, func(scan *shardScan, r *refdb.Record) {
+				release() // The scan's moment has passed.
+				examineLine(scan, r)
+			})
+			release()
+			// The shard has stepped over the keys of its other slots too, which counts towards the pace.
+			covered := len(inv.slots)
+			scan.records = scan.records * max(len(s.slots(scan.state)), covered) / max(covered, 1)
+			slots, more = slots[covered:], yield(scan, err)
+			leave()
+		}
 	}
-	release := sync.OnceFunc(func() { s.scanning.Release(sideBySide) })
-	defer release()
-	scan, err = s.scanAgainst(ctx, s.shard, s.takeInventory(ctx, ids, slots, s.inBucket), func(scan *shardScan, r *refdb.Record) {
-		release() // The scan's moment has passed.
-		examineLine(scan, r)
-	})
-	// The shard has stepped over the keys of its other slots too, which counts towards the pace.
-	covered := len(scan.inventory.slots)
-	scan.records = scan.records * max(len(s.slots(scan.state)), covered) / max(covered, 1)
-	return scan, err
 }
 
 // scanAgainst reads the records of an inventory's slots.

@@ -6,5 +6,5 @@
 - **Fix.** Every rewrite and rebuild has a budget, so whatever it reads is charged as for a request. A check has at most 448 MiB of large objects in hand, and waits for that memory.
   A large plan is charged 48 bytes for each item, up to 192 MiB.
 - **Cost.** While a node's allowance is full, compression and snapshots wait, and a large clone may be told to try again. A check verifies very large deltas one at a time.
-- **What remains.** These figures are estimates. The workers' scans are not charged, nor is what one compression needs beyond 448 MiB.
-- **Test.** `TestHistoryIsCompressedOnlyOnceTheNodeHasMemoryForThat`, `TestACheckCountsItsLargeObjectsAndHoldsFewAtOnce` and `TestALargePlanCountsAsMemoryUntilItIsMade`.
+- **Later.** A scan's inventory is counted too, once it is listed, and so is what one compression needs beyond 448 MiB. Neither waits, since deletion and repair must go on: requests have less meanwhile. All these figures are estimates.
+- **Test.** `TestAScanCountsItsInventoryAndWaitsForNoMemory`, `TestHistoryIsCompressedOnlyOnceTheNodeHasMemoryForThat`, `TestACheckCountsItsLargeObjectsAndHoldsFewAtOnce` and `TestALargePlanCountsAsMemoryUntilItIsMade`.

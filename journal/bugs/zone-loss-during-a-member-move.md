@@ -9,7 +9,7 @@
 **Fix.** The removal follows the promotion at once.
 
 **What remains.** The window is now two commits long. Only joint consensus would close it, and etcd's server applies no such change. To remove first
-leaves two voters, which outlast the loss of neither.
+leaves two voters, which outlast the loss of neither. Nor does a detour by five help: every step from three voters is to two or four, and four in three zones have half in one.
 
 **Cost.** None.
 

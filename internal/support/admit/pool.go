@@ -97,6 +97,17 @@ func (p *Pool) Hold(credential string, bytes int64, size Size) bool {
 	return fits
 }
 
+// Occupy counts the bytes of upkeep that cannot wait, and is bounded in some other way. Requests have so much less until it leaves.
+func (p *Pool) Occupy(bytes int64) (leave func()) {
+	count := func(bytes int64) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.total.kept += bytes
+	}
+	count(bytes)
+	return func() { count(-bytes) }
+}
+
 // admits reports whether a credential that has some bytes may have more of those that are free.
 func (p *Pool) admits(has, free, more int64, size Size) bool {
 	switch {
