@@ -28,8 +28,9 @@ const (
 	readTimeout  = 2 * time.Second
 	// sparesAsked is how many other nodes are asked if the catalog group's members do not decide it.
 	sparesAsked = 4
-	// Two clocks agree if they are within tolerance. One that is off by WrongAfter is reported.
-	tolerance  = 100 * time.Millisecond
+	// Two clocks agree if they are within tolerance.
+	tolerance = 100 * time.Millisecond
+	// WrongAfter is how far off a clock must be to be reported.
 	WrongAfter = 5 * time.Second
 )
 

@@ -54,7 +54,7 @@ func supplySpares(dir string, log *wal.WAL, wanted func(allocated bool) bool) *s
 	files := *hiddenField[chan *fileutil.LockedFile](supply, "filec")
 	failure, closing := hiddenField[chan error](supply, "errc"), hiddenField[chan struct{}](supply, "donec")
 	close(*closing)
-	for range *failure { //nolint:revive // It is closed once etcd's supply has stopped.
+	for range *failure { // It is closed once etcd's supply has stopped.
 	}
 	failed, closed := make(chan error, 1), make(chan struct{})
 	*failure, *closing = failed, closed
