@@ -42,6 +42,7 @@ So the lengths are a geometric series, 10 ms to 20 s in steps of a quarter, from
 | A stale read: a leader does not confirm its term | 4 pauses | 1, 1, 1 | 30 s, 10 s | `linearizable` |
 | A skipped gate: an old disk votes at once | 3 amnesias | 1, 1, 1 | 50 s, 17 to 46 s | `linearizable`, `saved`, `logged` |
 | An early acknowledgement: no quorum is awaited | 4 cuts | 1, 1 | 30 s, 10 s | `linearizable`, `logged` |
+| One copy of a pack is taken for a quorum | 2 disks that fail large packs, then the third is wiped | 1 | 42 s, 37 s | `saved` |
 | "Unknown" is told as "nothing changed" | 4 one-way cuts | 1, 2 | 35 s, 11 s | `linearizable`, `logged` |
 | [A swap in doubt outwaits its shard](bugs/swap-in-doubt-outwaits-its-shard.md) | 4 cuts of 10 s | 4, 1 | 64 s, 15 s | `refusal` |
 
@@ -51,6 +52,8 @@ So the lengths are a geometric series, 10 ms to 20 s in steps of a quarter, from
   A burst has more of the pushes that are not forwarded, and that is what showed the bug of twins.
 - Three other edits were never found, and were dropped. I did not trace why, so each may be harmless or may be a blind spot: a write quorum of one for packs (3 games), a lost swap that the shard client calls unavailable (30 games),
   and the undoing of [another timing bug's fix](bugs/push-hangs-when-its-leader-dies.md) (19 games on six nodes). The last did break `failover` once, but in 0.14 s, as the bug of twins does, and not in 5.
+- The quorum of one was traced later. The rule on zones still asks for two copies, so both must go. And the games wrote no large pack, while a small one travels with its swap, or ahead of it on the same link.
+  Four games that cut a gateway off from all but a leader found nothing. With large packs, and disks that fail only those, the first game did.
 - The swap in doubt was "found" at once by a first form of its rule. But so it was without the edit. The rule now takes only deletions that end in doubt, and 16 cuts without the edit broke it never.
 
 ## What it found

@@ -60,7 +60,7 @@ func (c *Cluster) prepareClients() {
 	rate := cmp.Or(c.Rate, usualRate)
 	config := workload.Config{
 		URLs: urls(c.Nodes), Token: auth.FirstToken(secret), Repo: Repo, Name: "local", Unlisted: c.Unlisted,
-		Rate: rate, TrunkRate: rate / 10, LogRate: rate / 20, Users: 200,
+		Rate: rate, TrunkRate: rate / 10, LogRate: rate / 20, Users: 200, LargeShare: c.LargeShare,
 		Grace: Grace, Stall: 3 * Grace, Timeout: Timeout, Dir: c.dir, Log: c.Log,
 	}
 	c.Load = workload.New(config)

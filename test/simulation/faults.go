@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -59,6 +62,14 @@ var (
 	// Faults has all of them.
 	Faults = []Fault{Isolate, Mute, Deaf, LostReplies, Unreachable, Link, MuteLink, DeafLink, Pause, SlowDisk, Kill, RollBack, Wipe}
 )
+
+// NoUploads has the victim's disk fail every large pack, and nothing else. It is not among Faults, since most games write none.
+var NoUploads = Fault{Name: "no-uploads", Begin: func(c *Cluster, victim, _ *Node) func() {
+	uploads := filepath.Join(victim.Dir(), "packs", "uploads")
+	c.must(os.Rename(uploads, uploads+".away"))
+	c.must(os.WriteFile(uploads, nil, 0o600))
+	return func() { c.must(errors.Join(os.Remove(uploads), os.Rename(uploads+".away", uploads))) }
+}}
 
 // SlowSyncs adds to the time of each of the victim's syncs.
 func SlowSyncs(by time.Duration) Fault {

@@ -40,6 +40,12 @@ var bugs = []struct {
 		ofLeaders(simulation.Isolate), []string{"linearizable", "minority", "saved", "logged"},
 	},
 	{
+		"lone-pack", // One copy of a pack is taken for a quorum. A quorum of one is not enough for that, since the rule on zones needs two.
+		simulation.Config{Rate: withLargePacks.Rate, LargeShare: withLargePacks.LargeShare, Edits: edit("store/packstore/nodes", "place.go",
+			"return len(confirmed) >= l.quorum && cluster.CountZones(confirmed) >= l.minZones", "return len(confirmed) > 0")},
+		loneCopy, []string{"saved"},
+	},
+	{
 		"unknown-as-failed", // A write that may yet be applied is said to have changed nothing.
 		simulation.Config{Edits: edit("service/push", "refusal.go",
 			"case errors.Is(err, refstore.ErrUnknown):\n\t\treturn err", "case errors.Is(err, refstore.ErrUnknown):\n\t\treturn errBusy")},

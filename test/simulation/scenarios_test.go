@@ -167,3 +167,17 @@ func roughResize(c *simulation.Cluster) {
 		}
 	})
 }
+
+// withLargePacks is for loneCopy.
+var withLargePacks = simulation.Config{Rate: 5, LargeShare: 0.2}
+
+// loneCopy lets only one node store large packs, while every shard goes on committing. That node then loses its disk (I2).
+func loneCopy(c *simulation.Cluster) {
+	holder := c.OneOf(c.Nodes)
+	mend := beginAll(c, simulation.NoUploads, c.Others(holder))
+	c.Burst()
+	time.Sleep(time.Second)
+	restart := beginAll(c, simulation.Wipe, []*simulation.Node{holder})
+	mend()
+	restart()
+}

@@ -46,6 +46,8 @@ type Config struct {
 	Flags []string
 	// Rate is that of the clients' actions each second, if it is not the usual one.
 	Rate float64
+	// LargeShare is the share of commits that write megabytes. Only such packs travel apart from their swaps as a rule.
+	LargeShare float64
 	// Rules are applied to the record, beside the fault checker's.
 	Rules []Rule
 	// Edits change Coppice's source for this run, as to put a bug back.

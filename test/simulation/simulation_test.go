@@ -114,6 +114,16 @@ func TestMatrix(t *testing.T) {
 	}
 }
 
+func TestMatrixOfALoneCopy(t *testing.T) {
+	if os.Getenv(seedVariable) == "" {
+		t.Skip("run `make simulate`")
+	}
+	t.Parallel()
+	config := withLargePacks
+	config.Seed = seedOf(t)
+	simulation.Run(t, config, repeated(3, loneCopy))
+}
+
 // The short part, for `make test`.
 
 func TestPromisesHoldUnderEachFault(t *testing.T) {
