@@ -197,3 +197,28 @@ func TestACopyMovesToOtherNodesThanItsRecordsAndGoesWithIt(t *testing.T) {
 		}
 	})
 }
+
+// rivalComesFirst is a ref store in which someone else has just made each swap.
+type rivalComesFirst struct{ refstore.Store }
+
+func (s rivalComesFirst) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if version, err := s.Store.Swap(ctx, txn); err != nil {
+		return version, err
+	}
+	return s.Store.Swap(ctx, txn)
+}
+
+func TestARenewalOfCopiesDoesNotFailBecauseAnotherRemovedOneFirst(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow(trunk, 1)
+		r := w.Record(trunk)
+		_, err := w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: r.Key, Expect: r.Version, Delete: true}}})
+		if err != nil || !slices.Contains(w.copies(), trunk) {
+			t.Fatalf("no copy has outlived its record: %v", err)
+		}
+		db := w.Gateway(rivalComesFirst{w.Refs}, w.Packs).Store.RefDB
+		if err := db.RenewCopies(t.Context(), []refstore.Key{r.Key}, refstore.Fence{}); err != nil || slices.Contains(w.copies(), trunk) {
+			t.Errorf("it ended with %v, and left %q", err, w.copies())
+		}
+	})
+}

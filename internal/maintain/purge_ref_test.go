@@ -59,7 +59,7 @@ func (w *world) isStored(id object.ID) bool {
 // Refs are grown, merged, forced and deleted at random, and one is purged. Each ref that reaches its commits must be named, and
 // once all that are named have been purged in turn, no line may give those out. Nothing else may be harmed.
 func TestAPurgeNamesEveryHolderAndHarmsNoOther(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(t *testing.T, w *world) {
 				w.SetGrace(grace)

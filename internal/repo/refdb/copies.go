@@ -174,6 +174,15 @@ func (db *DB) RenewCopies(ctx context.Context, keys []refstore.Key, outlast refs
 	if len(db.catalog.State().Shards) == 1 {
 		return nil
 	}
+	for range maxAttempts { // Another may remove or write a copy between its reading and its removal.
+		if err := db.renewCopiesOnce(ctx, keys, outlast); !isConflict(err) {
+			return err
+		}
+	}
+	return refstore.ErrBusy
+}
+
+func (db *DB) renewCopiesOnce(ctx context.Context, keys []refstore.Key, outlast refstore.Fence) error {
 	copies, notes, unread := db.readCopies(ctx, keys...) // first, so that no copy is newer than its record here
 	records, errs := db.ReadEachNote(ctx, keys...)
 	var writing panics.Group
