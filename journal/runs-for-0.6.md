@@ -92,7 +92,7 @@ A model that wrote none of these tests or fixes read them, and made the checks b
 |---|---|
 | Allocations | 8,000 again for the plain unit, and 10,500 for the naming one. It is still the best of five windows. |
 | The starved leader's marks; the excuse for twins; the rolling upgrade between real releases | The marks and the excuse are gone, and the upgrade from the real 0.5 is tested. |
-| A purge's 16 seeds | **It stands.** With 40 seeds and the race detector, seed 18 failed in one run of two: a purge that raced a worker ended with "the record has changed". |
+| A purge's 16 seeds | **Restored** to 40. Seed 18 then found [a bug](bugs/purge-loses-a-race-for-a-copy.md), which is fixed. |
 | The fork model's long cases | **Restored:** any member may crash, which is safe in 1,842,073 states. Three elections with three entries ran out of 7 GB, so that stays at two. No target of `make` runs these cases: set `COPPICE_LONG=1`. |
 | `rules.txtar` and the order of its log | It stands. That log is only what running nodes remember, and no order is promised. Nothing checks that a line appears once. |
 | `landing-bomb.txtar`; eight scripts to a cluster; a scan's tiny pages; the differential test's excuses | They stand, and we agree with [the earlier readers](second-reading-0.5.md). |
@@ -117,10 +117,14 @@ From 9e9538a6 on:
 | Three marked tests of rows, and one of a credential's names | Three became stricter plain tests, and a narrower mark keeps what is left. That of five replicas went with the layout that it had, which is no longer made. |
 | The fault checker's walk of a pack, its loop devices and its collector | As strict. The walk only saves asking of each commit. |
 | `%(trailers)` in a remote archive | Rightly changed. It is now served, and compared with Git's. `%(trailers:only)` took its place among the refusals. |
-| Twelve scripts of `test/bugs` | Each bug's entry names tests in its place. **What is left of the push of millions of commits, and of an import after a named mirror, has no marked test.** |
+| Fourteen scripts of `test/bugs` | Each bug's entry names tests in its place. **What is left of the push of millions of commits, and of an import after a named mirror, has no marked test.** |
 | The fault checker's `gentle` accepts a push that is refused as late | Rightly changed. The record must show the 2 s and the write that overtook it, and seven doctored cases fail. |
 | Two tests of the ref log remove a deletion's tombstone | Rightly changed. Their slow creation would now be refused, so they play a deletion by 0.5. Their assertions are the same. |
 | The batches of `overload_test.go`; `fetch`'s reclaiming of pins; the leader's weighing of names | As strict |
+| The tests of the page cache, of short disks and of a member's memory | As strict. Their steps moved into helpers, and they gained cases. |
+| The fault checker lets the forced trunk be deleted before it gives that up | Rightly changed. It follows the refusal's own advice, and only for a ref that it was giving up. |
+
+That reading ends at bba1b67d.
 
 ## The differential test
 
@@ -129,14 +133,17 @@ Both [faults of the test](last-checks-for-0.5.md#forty-long-games) still showed,
 - **`refused-in-version-0.txt`.** Coppice's twin now fetches first. If version 0 is rightly refused, both twins take version 2. Nothing is excused.
 - **`moved-tag-of-a-file.txt`.** This is a new excuse. It needs a raced fetch into a partial clone, and a dropped tag of a file or a tree, and the proxy must have seen that Git never asked for that tag.
 
+With seed 73, `tiny-6/73200`, `73244` and `73290` then passed, on the server of 5e479107. The new excuse was used once. `make differential` has still not run whole.
+
 ## The promise check
 
 It gained eight rules, 31 doctored records that they reject, and disks that drop what was not synced. The rules are for content, object formats, purges, revised changes, approvals, an owner of 300 refs, a push's named refs and the cache.
 A cache goes by its node's name in the record, so the older rules judge it too. No rule had to be changed for 0.6's refusals.
 
-Our first disks mounted each image again on a new loop device, as `test/faults` does. One file system then went corrupt, which voided a run. Another process had copied the table of mounts, so the old one
+Our first disks mounted each image again on a new loop device, as `test/faults` then did. One file system then went corrupt, which voided a run. Another process had copied the table of mounts, so the old one
 lived on. That it wrote to the image is inferred. Each cut now mounts a copy.
 
 | At | Nodes | Seed | Acknowledged writes | Result |
 |---|---|---|---|---|
 | 5c7ce86a | 3, with 14 kinds of fault, and only the older rules | 1 | 5,724 | All 44 held |
+| 5e479107 | 6, with `--machines --tiny --disks` and 13 kinds | 2 | 4,729 | 51 of 52 held. `minority` had nothing to judge, since no fault that it needs was drawn in time. |
