@@ -133,7 +133,7 @@ Both [faults of the test](last-checks-for-0.5.md#forty-long-games) still showed,
 - **`refused-in-version-0.txt`.** Coppice's twin now fetches first. If version 0 is rightly refused, both twins take version 2. Nothing is excused.
 - **`moved-tag-of-a-file.txt`.** This is a new excuse. It needs a raced fetch into a partial clone, and a dropped tag of a file or a tree, and the proxy must have seen that Git never asked for that tag.
 
-With seed 73, `tiny-6/73200`, `73244` and `73290` then passed, on the server of 5e479107. The new excuse was used once. `make differential` has still not run whole.
+With seed 73, `tiny-6/73200`, `73244` and `73290` then passed, on the server of 5e479107, and the new excuse was used once. So did two shallow games and a listing game. `make differential` has still not run whole.
 
 ## The promise check
 
@@ -147,3 +147,6 @@ lived on. That it wrote to the image is inferred. Each cut now mounts a copy.
 |---|---|---|---|---|
 | 5c7ce86a | 3, with 14 kinds of fault, and only the older rules | 1 | 5,724 | All 44 held |
 | 5e479107 | 6, with `--machines --tiny --disks` and 13 kinds | 2 | 4,729 | 51 of 52 held. `minority` had nothing to judge, since no fault that it needs was drawn in time. |
+| a5936b1a | 3, with `--disks` and 13 kinds | 5 | 5,445 | All 52 held |
+
+No run played every fault, and none had the later fixes of disks and clocks.
