@@ -21,6 +21,10 @@ cores had a load of 200 to 380, and it withheld up to 6%. The disks were in memo
 | `disasters-six`, seed 2 | 0d16159d* | 4 | 43 | | Stopped, since it had been started with the wrong build |
 | `cached` | 0d16159d* | 4 | 118 | | Passed |
 | `disasters-six`, seed 2 | 5b8e12e8* | 4 | 366 | | Stopped in its second fault, and counts as **failed**. The recovery had severed a forced trunk, and [the checker could not give that up](#the-checker) |
+| `both-formats` | 5b8e12e8* | 4 | 193 | | Passed |
+| `three` | 5b8e12e8* | 8 | 1,443 | 796,178 | **Failed** `recovery` in its 38th fault, as [two wiped members were still building their tables](bugs/wiped-node-misses-its-limit.md), and `backup`, as [the last restore ran out of time](fault-runs-for-0.5.md#the-slow-restore). All was read back |
+| `disasters-six`, seed 2 | 5b8e12e8*, and the checker of 7d2e6067 | 4 | 880 | | Stopped in its fifth fault, and counts as **failed**. A mend now ended, in 98 s, but the `fsck`, the deletions and the second mend had taken the rescue past 370 s. No trunk was severed |
+| `one-zone` | The same | 8 | 59 | | Passed |
 
 ## `saved`, after a mend that ran out of time
 
@@ -36,14 +40,14 @@ That is one run of each. Their causes were never found.
 | Change | Why |
 |---|---|
 | A disk whose power returns is copied, if the dead one is still in use | Another process had copied the table of mounts. `mount -o loop` then found the dead file system, and its node could not start. We first took a new loop device, but the dead one can still write to the image |
-| To give up the forced trunk, it first allows its deletion | Trunk's policy refused that, and named the command. This path has no test of its own |
+| To give up the forced trunk, it first allows its deletion | Trunk's policy refused that, and named the command. No test or run has taken this path yet |
 | `gentle` accepts a push that is refused as late, if it took 2 s and the record has what overtook it | 0.6 makes that refusal on purpose. In both cases in `nine` the ref was deleted during the wait. Any other such refusal still breaks the rule |
 | A pack's extra commits are found by one walk, and the long runs collect less often | Those took a sixth and a quarter of the checker's time, on the nodes' cores |
 
 ## Waits on full cores
 
 With tiny limits the load nearly fills eight cores. In `nine` the typical write waited 0.8 s and one in a hundred 7 s, against 0.08 and 4 s in `usual-limits`. Almost no request was shed.
-So each call of repair, of a mend or of `fsck` waits about 0.1 s, and a second after a disaster. **Every missed limit but `bucket`'s was a long chain of such calls, made one at a time.** Tiny pages make those chains longer.
+So each call of repair, of a mend or of `fsck` waits about 0.1 s, and a second after a disaster. **The limits of `nine` and of the mends went in long chains of such calls, made one at a time.** Tiny pages make those chains longer.
 We left the pages as they are, and put calls side by side. To shed clients while a recovery lags has not been tried.
 
 ### A start after a blackout

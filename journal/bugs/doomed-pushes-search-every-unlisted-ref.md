@@ -23,6 +23,8 @@ That left pushes at 23 s in a third run, opening the lines of every ref that the
 | Clients whose trunk was undone fetch everything, and are slow. Each then scanned every reader's leases, which took a sixth of the nodes' time | A node's readers share those scans | `TestSlowReadersOfDroppedHistoryShareTheirScansOfTheLeases` |
 | Each `fsck` of a mend made two serial scans for owners first, which took 75 s | They run beside the rest | `TestTheRefsDoNotWaitForTheCheckOfTheirOwners` |
 
+With all four, the rescue still took over 270 s on four cores. Fetches of whole histories and the swaps of their leases fill those, and a few pushes still search other refs.
+
 A branch that is pushed to a tree of some far ref is now told that the object is missing, and not that it is no commit. A slow reader may give up dropped history half a second later for each shard.
 
 **Wrong guess.** We first meant to search a prefix only for some minutes after it was unlisted. That needs a new field and a clock, and would have left the listed refs as slow.

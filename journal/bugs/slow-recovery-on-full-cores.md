@@ -1,6 +1,7 @@
 # On full cores, an aged cluster of 24 nodes is not healthy within 30 s of a large fault
 
 **This is open.** The fault checker's `twenty-four` has not passed on 8 cores. `five-replicas` failed in the same way, and has now passed once. [The runs](../../docs/faults.md#the-latest-runs) show no loss.
+[Those for 0.6](../fault-runs-for-0.6.md) reached neither.
 
 **How it shows.** The checker's load alone keeps 75 to 80% of 8 cores busy, and adds about 20 refs and 55 packs a second. Recovery needs work in
 proportion to that age, from what is left. One cluster was kept for half an hour under that load, and changed builds as it went. Each build is named by the commit in which its changes landed.

@@ -1,6 +1,7 @@
 # Under load, a wiped node of an aged cluster is not ready within 30 s
 
-**Open.** Repair now rests for a fixed time after each step (65dc9b9e), which may have fixed it. The run has not been made since.
+**Open,** with another cause. In [the run for 0.6](../fault-runs-for-0.6.md) no node took over 16 s to be ready. But with 22,000 refs, two wiped members were still building their tables of commits after 30 s,
+so the cluster was not healthy. Each reads every line itself, [as with a bucket](new-members-read-every-line-from-the-bucket.md). The rest is of 0.5.
 
 **Found by** `make faults ONLY=three`, by the rule `recovery`, after 700 s of load.
 
