@@ -23,8 +23,10 @@ cores had a load of 200 to 380, and it withheld up to 6%. The disks were in memo
 | `disasters-six`, seed 2 | 5b8e12e8* | 4 | 366 | | Stopped in its second fault, and counts as **failed**. The recovery had severed a forced trunk, and [the checker could not give that up](#the-checker) |
 | `both-formats` | 5b8e12e8* | 4 | 193 | | Passed |
 | `three` | 5b8e12e8* | 8 | 1,443 | 796,178 | **Failed** `recovery` in its 38th fault, as [two wiped members were still building their tables](bugs/wiped-node-misses-its-limit.md), and `backup`, as [the last restore ran out of time](fault-runs-for-0.5.md#the-slow-restore). All was read back |
-| `disasters-six`, seed 2 | 5b8e12e8*, and the checker of 7d2e6067 | 4 | 880 | | Stopped in its fifth fault, and counts as **failed**. A mend now ended, in 98 s, but the `fsck`, the deletions and the second mend had taken the rescue past 370 s. No trunk was severed |
+| `disasters-six`, seed 2 | 5b8e12e8*, and the checker of 7d2e6067 | 4 | 892 | | Stopped in its fifth fault, and counts as **failed**. A mend now ended, in 98 s, but the `fsck`, the deletions and the second mend had taken the rescue past 370 s. No trunk was severed |
 | `one-zone` | The same | 8 | 59 | | Passed |
+| `lying-bucket`; `stories` | The same | 8 | 202; 122 | | Passed |
+| `fleet` | The same | 4 | 238 | | Passed |
 
 ## `saved`, after a mend that ran out of time
 
