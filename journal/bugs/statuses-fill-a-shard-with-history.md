@@ -8,8 +8,8 @@
 
 **Fix.** A status's swap names its credential, and the shard's leader rations that as it does names: 32 MiB in three minutes, beside 2 KiB for each write. A full shard's refusal says so, and the cluster is then degraded.
 
-**Cost.** A reporter past its ration waits, and is then refused as if the server were overloaded. A node of 0.5 neither names a payer nor rations one. A full shard now answers 507, and not 503.
+**Cost.** A reporter past its ration gets 429. A node of 0.5 neither names a payer nor rations one. A full shard now answers 507, and not 503.
 
 **What is left.** Other swaps name no payer. Each token has a ration of its own.
 
-**Test.** `TestAStatusIsWrittenAtItsReportersExpense`, `TestOnlyTheSwapsOfAPayerThatIsPastItsRationWait`, `TestAFullShardIsNotToldAsAnOutage` and `TestAClusterWithAFullShardIsDegraded`.
+**Test.** `TestAStatusIsWrittenAtItsReportersExpense`, `TestOnlyTheSwapsOfAPayerThatIsPastItsRationAreRefused`, `TestAFullShardIsNotToldAsAnOutage` and `TestAClusterWithAFullShardIsDegraded`.

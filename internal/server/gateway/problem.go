@@ -117,6 +117,9 @@ func problemFrom(err error) *Problem {
 		return Problemf(http.StatusGatewayTimeout, "outcome unknown: %v", catalog.ErrUnavailable)
 	case errors.Is(err, protocol.ErrMalformed):
 		return Problemf(http.StatusBadRequest, "%v", err)
+	case errors.Is(err, refstore.ErrRationed):
+		return Problemf(http.StatusTooManyRequests, "your credential has reported too much lately, and this status was not stored; "+
+			"try again shortly, and report less often, or with shorter texts")
 	case errors.Is(err, admit.ErrOverloaded), errors.Is(err, refstore.ErrBusy):
 		return errOverloaded
 	case errors.Is(err, advertise.ErrTooMany):

@@ -184,7 +184,7 @@ type Txn struct {
 	// Partial is as in a Query, but no other gateway is tried.
 	Partial bool
 	// Payer is the credential for which a value is written again whole, if a small request can have that done to a large one. The
-	// store keeps old values for a while, so it may have one payer's writes wait, or fail with ErrBusy.
+	// store keeps old values for a while, so it may refuse one payer's writes with ErrRationed.
 	Payer string
 }
 
@@ -253,6 +253,8 @@ var (
 	ErrShardFull = fmt.Errorf("%w: it is full", ErrUnavailable)
 	// ErrBusy means that too many writers wait for one key or shard, and nothing was written.
 	ErrBusy = errors.New("too many writers are waiting")
+	// ErrRationed is an ErrBusy that is for one Payer, and is given at once.
+	ErrRationed = fmt.Errorf("%w: its payer has written too much lately", ErrBusy)
 )
 
 // ConflictError reports that a key was not at the version expected.

@@ -51,6 +51,9 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 		case proto.Moved:
 			c.redirect(slot, reply.Peer)
 		case proto.Busy:
+			if reply.Rationed { // To wait would keep the caller's permit from others.
+				return refstore.Absent, refstore.ErrRationed
+			}
 			// Most queues clear with one write, as when everyone wants to make the same marker.
 			rest, outOfTime = busyRest+rand.N(busyRest*time.Duration(try)), refstore.ErrBusy
 		default:

@@ -70,6 +70,8 @@ type SwapReply struct {
 	Current   []refstore.Entry
 	Watermark refstore.Fence
 	Peer      cluster.ShardID
+	// Rationed says that Busy is for the swap's payer alone, and will last.
+	Rationed bool
 }
 
 // Fields is the message's schema.
@@ -79,6 +81,7 @@ func (s *SwapReply) Fields(c *message.Codec) {
 	message.List(c, 3, &s.Current, entryFields)
 	message.Nested(c, 4, &s.Watermark, fenceFields)
 	message.Int(c, 5, &s.Peer)
+	message.Bool(c, 6, &s.Rationed)
 }
 
 // Err returns what a final verdict means to the caller of refstore.Store's Swap.

@@ -32,6 +32,8 @@ const (
 	rationBytes, usualWriteBytes = 32 << 20, 1 << 10
 	// usualSwapBytes takes its place in a swap. It holds a few statuses of one check.
 	usualSwapBytes = 2 << 10
+	// Swaps of up to smallSwapBytes have a ration apart, so that a payer's large ones do not stop them. It holds all of a usual check's.
+	smallSwapBytes = 8 << 10
 )
 
 func (r *replica) currentRation() ration {
@@ -85,15 +87,19 @@ func (r ration) owe(holder string, bytes int) {
 
 // paysFor charges a swap to its payer, if it has one, and reports whether it may be made now.
 func (r *replica) paysFor(txn refstore.Txn) bool {
-	if txn.Payer == "" {
+	size := txn.Size()
+	if txn.Payer == "" || size <= usualSwapBytes {
 		return true
 	}
 	r.rationing.Lock()
 	defer r.rationing.Unlock()
 	room, payer := r.currentRation(), " "+txn.Payer // No holder of a set has a blank.
+	if size <= smallSwapBytes {
+		payer = " " + payer
+	}
 	if room.isSpent(payer) {
 		return false
 	}
-	room.owe(payer, txn.Size()-usualSwapBytes)
+	room.owe(payer, size-usualSwapBytes)
 	return true
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +47,7 @@ func TestOnlyTheAddsOfACredentialThatIsPastItsRationWait(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSwapsOfAPayerThatIsPastItsRationWait(t *testing.T) {
+func TestOnlyTheSwapsOfAPayerThatIsPastItsRationAreRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f, leader := r.NewFixture(), r.leader(1)
@@ -67,4 +68,28 @@ func TestOnlyTheSwapsOfAPayerThatIsPastItsRationWait(t *testing.T) {
 			t.Errorf("the swap of %q ends in %v: %v", payer, reply.Verdict, err)
 		}
 	}
+}
+
+func TestAPayerPastItsRationIsToldAtOnceAndKeepsItsSmallSwaps(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.NewFixture(), r.leader(1)
+	spend := func(account string) {
+		leader.rationing.Lock()
+		defer leader.rationing.Unlock()
+		leader.currentRation().paidAt[account] = time.Now().Add(time.Hour)
+	}
+	try := func(name string, bytes int, want error) {
+		t.Helper()
+		txn := refstore.Txn{Payer: "greedy", Steps: []refstore.Step{{Key: f.Key(name), Put: make([]byte, bytes)}}}
+		if _, err := f.Store.Swap(t.Context(), txn); !errors.Is(err, want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	spend(" greedy")
+	try("large", 2*smallSwapBytes, refstore.ErrRationed)
+	try("small", 2*usualSwapBytes, nil)
+	spend("  greedy")
+	try("one small too many", 2*usualSwapBytes, refstore.ErrRationed)
+	try("usual", usualSwapBytes/2, nil)
 }

@@ -72,7 +72,10 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, refusedOnce boo
 	if p == nil {
 		return refusal, err
 	}
-	if !r.paysFor(req) || !r.enqueue(p) { // The batch goes to commitWithMerges.
+	if !r.paysFor(req) {
+		return proto.SwapReply{Verdict: proto.Busy, Rationed: true}, nil
+	}
+	if !r.enqueue(p) { // The batch goes to commitWithMerges.
 		return proto.SwapReply{Verdict: proto.Busy}, nil
 	}
 	// The keys stay locked until the batch ends, whatever becomes of the caller.
