@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -114,9 +113,6 @@ type page struct {
 	// after is the name that ended the page before, if the link to this one gave it. A handler may set end for the next.
 	// Unlike a count, that skips nothing when earlier items are deleted.
 	after, end string
-	// isBookmark says that number is no count, and next is set if the next page's is not to be one (github_ref_pages.go).
-	isBookmark bool
-	next       int
 }
 
 // resumeParameter has a page's number, a colon, and its after. It does not count for a client that puts another number in the link.
@@ -167,8 +163,8 @@ func (p *page) link(w http.ResponseWriter, r request) {
 			links = append(links, fmt.Sprintf("<%s%s?%s>; rel=%q", gateway.Origin(r.http), r.http.URL.EscapedPath(), query.Encode(), relation))
 		}
 	}
-	add("prev", p.number-1, p.number > 1 && !p.isBookmark)
-	add("next", cmp.Or(p.next, p.number+1), p.more)
+	add("prev", p.number-1, p.number > 1)
+	add("next", p.number+1, p.more)
 	add("last", p.last, p.last > p.number)
 	add("first", 1, p.number > 1)
 	if len(links) > 0 {

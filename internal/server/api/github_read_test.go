@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -126,39 +125,4 @@ func TestTheLinkToTheNextPageSkipsNoRefAfterADeletion(t *testing.T) {
 			t.Errorf("%s should begin with %s, and gave %s", path, want, page)
 		}
 	}
-}
-
-func TestAPageOfRefsThatIsAskedForByNumberSkipsNoneOrIsRefused(t *testing.T) {
-	n := start(t, nil)
-	n.Catalog.Update(t.Context(), func(s *cluster.State) error { s.Grace = time.Hour; return nil })
-	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
-		n.Cluster.Push("refs/heads/"+name, n.First, nil)
-	}
-	remove := func(name string) {
-		n.want(200, n.admin, "DELETE", "/repos/demo/refs/heads/"+name+"?old="+n.First.String(), nil, nil)
-	}
-	// page returns the number in the link to the next, which is all that go-github keeps.
-	page := func(number string, status int, first string) (next string) {
-		t.Helper()
-		got := n.get(n.admin, demoAtGitHub+"/branches?per_page=2&page="+number, "")
-		if got.Code != status || status == 200 && !strings.HasPrefix(got.Body.String(), `[{"name":"`+first+`"`) {
-			t.Fatalf("page %s gave %d %s", number, got.Code, got.Body)
-		}
-		if found := regexp.MustCompile(`\?page=(\d+)[^>]*>; rel="next"`).FindStringSubmatch(got.Header().Get("Link")); found != nil {
-			next = found[1]
-		}
-		return next
-	}
-	if next := page("2", 200, "c"); next != "3" {
-		t.Errorf("with no deletion, page %s follows the second", next)
-	}
-	remove("a")
-	page("2", 409, "")
-	page("9", 409, "")
-	next := page("1", 200, "b")
-	remove("b")
-	next = page(next, 200, "d")
-	page(next, 200, "f")
-	remove("e")
-	page(next, 409, "")
 }

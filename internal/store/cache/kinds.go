@@ -25,11 +25,14 @@ const (
 	KindRefused Kind = 'w'
 	// KindListed maps a repository to the length of its listing.
 	KindListed Kind = 'z'
+	// KindPaged maps a caller and a page of refs that it has yet to ask for to where the page before ended.
+	KindPaged Kind = 'p'
 )
 
 // A set drops its oldest members to stay within these (I7).
 const (
-	usualMembers = 16
+	// UsualMembers is for a kind with no bound of its own.
+	UsualMembers = 16
 	// MaxMembers is for the kinds that list lines.
 	MaxMembers  = 1024
 	maxSetBytes = 256 << 10
@@ -49,5 +52,5 @@ func (k Kind) bounds() (members, perGroup int) {
 	case KindRefused:
 		return 2000, 1
 	}
-	return usualMembers, usualMembers
+	return UsualMembers, UsualMembers
 }
