@@ -10,5 +10,6 @@
 whoever forges the header only chooses among the connections from its own address.
 
 **What is left.** Behind a proxy that names no client, as any that passes TLS through, the node has nothing to go by. It takes 8,192 new connections while the honest one logs in.
+A model testing from outside found that named clients are displaced too, once over 256 are logging in: the search for a busy client passes no more seats, and then takes the oldest.
 
-**Test.** `TestAFloodDisplacesNoOtherClientThatItsProxyNames`. `TestAFloodDisplacesNoSlowClientOfTheSameProxy` is expected to fail.
+**Test.** `TestAFloodDisplacesNoOtherClientThatItsProxyNames`. `TestAFloodDisplacesNoSlowClientOfTheSameProxy` and `TestAFloodDisplacesNoneOfHundredsOfNamedClients` are expected to fail.

@@ -145,3 +145,25 @@ func TestAFloodDisplacesNoSlowClientOfTheSameProxy(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodDisplacesNoneOfHundredsOfNamedClients(t *testing.T) {
+	knownbug.Expect(t, "stranger-displaces-a-client-of-its-proxy", "the honest client was displaced")
+	synctest.Test(t, func(t *testing.T) {
+		l := New(512, 512)
+		through := func(client int) *conn {
+			c := dial(l, "192.0.2.1")
+			c.IsFor(&net.TCPAddr{IP: net.IPv4(10, 0, byte(client>>8), byte(client))})
+			return c
+		}
+		honest := through(1)
+		for i := range 300 {
+			through(2 + i)
+		}
+		for range 1000 {
+			through(0)
+		}
+		if !honest.Claim("token") {
+			t.Error("the honest client was displaced")
+		}
+	})
+}
