@@ -13,3 +13,6 @@ To stop counting a minute after each comparison would be simpler. But a leap cou
 **Cost.** A leap can still age things by 10 s. A node that reaches only its own zone cannot check its clock, so it takes no writes once its last check is old. With one or two zones, nodes that share a clock can still outvote the rest.
 
 **Test.** `TestALeapOfTheMonotonicClockAgesNothingButItsSteadyRunDoes`, `TestTwoNodesOfOneZoneDoNotOutvoteTheOtherZones` and `TestARepositoryIsNotDeletedByAClockThatNoOneHasChecked`.
+
+**The fix brought a bug,** which a model testing from outside found. With a zone down, one fast node cast its own zone's only vote, and the tie let it mint a token that lasted 15 days.
+A node that sides with the other zone now breaks a tie (`TestATieOfTwoZonesIsBrokenOnlyByANodeThatSidesWithTheOther`).

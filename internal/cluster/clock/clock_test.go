@@ -107,3 +107,20 @@ func TestTwoNodesOfOneZoneDoNotOutvoteTheOtherZones(t *testing.T) {
 		t.Errorf("a stamp that the other zones have just made is %v old", age)
 	}
 }
+
+func TestATieOfTwoZonesIsBrokenOnlyByANodeThatSidesWithTheOther(t *testing.T) {
+	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{
+		1: {Addr: "a1", Zone: "a"}, 2: {Addr: "a2", Zone: "a"}, 3: {Addr: "b", Zone: "b"}, 4: {Addr: "c", Zone: "c"},
+	}}
+	for _, neighbour := range []time.Duration{0, wrong} {
+		for _, order := range [][]string{{"a1", "a2", "b"}, {"a1", "b", "a2"}, {"b", "a1", "a2"}} {
+			b, offsets := newBallot(state), map[string]time.Duration{"a1": wrong, "a2": neighbour}
+			for _, addr := range order {
+				b.cast(addr, vote{offsets[addr], offsets[addr], offsets[addr]})
+			}
+			if early, late := decide(b.votes); early != 0 || late != neighbour {
+				t.Errorf("in the order %v, with a neighbour that is %v fast, the bounds are %v and %v", order, neighbour, early, late)
+			}
+		}
+	}
+}

@@ -115,15 +115,19 @@ func (s *Synchronizer) compare(ctx context.Context, epoch cluster.Epoch) error {
 	return nil
 }
 
-// spares returns a few nodes outside the catalog group, whose votes would count.
+// spares returns a few nodes outside the catalog group, of the zones that have voted and of those that have not.
 func spares(state *cluster.State, b *ballot) (addrs []string) {
-	for _, n := range state.Nodes {
-		if !n.Dead && !slices.Contains(state.CatalogMembers, n.Addr) && !b.hasVoted(n.Addr) {
-			addrs = append(addrs, n.Addr)
+	for _, ofVoters := range []bool{false, true} {
+		var some []string
+		for _, n := range state.Nodes {
+			if !n.Dead && !slices.Contains(state.CatalogMembers, n.Addr) && b.hasVoted(n.Addr) == ofVoters {
+				some = append(some, n.Addr)
+			}
 		}
+		rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+		addrs = append(addrs, some[:min(len(some), sparesAsked)]...)
 	}
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs[:min(len(addrs), sparesAsked)]
+	return addrs
 }
 
 // gather adds other nodes' votes, as offsets from the clock of an agreement, until they are decisive or no more will come.
@@ -135,7 +139,7 @@ func (s *Synchronizer) gather(ctx context.Context, a *agreement, b *ballot, addr
 		vote vote
 		err  error
 	}
-	addrs = slices.DeleteFunc(slices.Clone(addrs), b.hasVoted)
+	addrs = slices.DeleteFunc(slices.Clone(addrs), b.hasHeard)
 	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
 		go func() {

@@ -11,16 +11,17 @@ import (
 // minVotingZones is how many it takes to outvote one. In a cluster that has fewer left, each node votes for itself.
 const minVotingZones = 3
 
-// A ballot is the votes of one comparison, of which each zone has one.
+// A ballot is the votes of one comparison, of which each zone has one. A tie of two is broken by a node that sides with the other zone.
 type ballot struct {
 	votes []vote
 	// zones has those of the nodes, by their addresses.
 	zones map[string]string
-	voted map[string]bool
+	// heard has every node's vote, and voted the one that counts for each zone.
+	heard, voted map[string]vote
 }
 
 func newBallot(state *cluster.State) *ballot {
-	b, distinct := &ballot{zones: make(map[string]string, len(state.Nodes)), voted: map[string]bool{}}, map[string]bool{}
+	b, distinct := &ballot{zones: make(map[string]string, len(state.Nodes)), heard: map[string]vote{}, voted: map[string]vote{}}, map[string]bool{}
 	for _, n := range state.Nodes {
 		if b.zones[n.Addr] = n.Zone; !n.Dead && !n.Leaving {
 			distinct[n.Zone] = true
@@ -34,11 +35,26 @@ func newBallot(state *cluster.State) *ballot {
 
 func (b *ballot) voter(addr string) string { return cmp.Or(b.zones[addr], addr) }
 
-func (b *ballot) hasVoted(addr string) bool { return b.voted[b.voter(addr)] }
+func (b *ballot) hasHeard(addr string) bool {
+	_, has := b.heard[addr]
+	return has
+}
+
+func (b *ballot) hasVoted(addr string) bool {
+	_, has := b.voted[b.voter(addr)]
+	return has
+}
 
 func (b *ballot) cast(addr string, v vote) {
-	if !b.hasVoted(addr) {
-		b.votes, b.voted[b.voter(addr)] = append(b.votes, v), true
+	if b.heard[addr] = v; !b.hasVoted(addr) {
+		b.votes, b.voted[b.voter(addr)] = append(b.votes, v), v
+	}
+	for node, second := range b.heard {
+		for zone, first := range b.voted {
+			if isTied := len(b.votes) == 2 && !decisive(b.votes); isTied && zone != b.voter(node) && decisive([]vote{first, second}) {
+				b.votes = append(b.votes, second)
+			}
+		}
 	}
 }
 
