@@ -16,3 +16,4 @@ To stop counting a minute after each comparison would be simpler. But a leap cou
 
 **The fix brought a bug,** which a model testing from outside found. With a zone down, one fast node cast its own zone's only vote, and the tie let it mint a token that lasted 15 days.
 A node that sides with the other zone now breaks a tie (`TestATieOfTwoZonesIsBrokenOnlyByANodeThatSidesWithTheOther`).
+Gateways' zones also counted, so three replicas in one zone refused every push while gateways elsewhere were away. Only replicas' zones now count (`TestReplicasOfOneZoneTellTheTimeWithoutGatewaysElsewhere`).

@@ -81,7 +81,7 @@ func TestALeapOfTheMonotonicClockAgesNothingButItsSteadyRunDoes(t *testing.T) {
 // This node and its neighbour share a clock, which is fast. The neighbour is the only member of the catalog that answers.
 func TestTwoNodesOfOneZoneDoNotOutvoteTheOtherZones(t *testing.T) {
 	creds := rpctest.Credentials(t)
-	state := &fixed{Replicas: 3, Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{9: {Addr: "self", Zone: "a"}}}
+	state := &fixed{Replicas: 3, Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{9: {Addr: "self", Zone: "a", Roles: cluster.AllRoles}}}
 	for i, peer := range []struct {
 		zone   string
 		offset time.Duration
@@ -93,7 +93,7 @@ func TestTwoNodesOfOneZoneDoNotOutvoteTheOtherZones(t *testing.T) {
 		})
 		go server.Serve(port.Listen())
 		defer server.Close()
-		state.Nodes[cluster.NodeID(i)] = cluster.Node{Addr: port.Addr, Zone: peer.zone}
+		state.Nodes[cluster.NodeID(i)] = cluster.Node{Addr: port.Addr, Zone: peer.zone, Roles: cluster.AllRoles}
 	}
 	state.CatalogMembers = []string{state.Nodes[0].Addr}
 	server := rpc.NewServer(creds)
@@ -109,9 +109,7 @@ func TestTwoNodesOfOneZoneDoNotOutvoteTheOtherZones(t *testing.T) {
 }
 
 func TestATieOfTwoZonesIsBrokenOnlyByANodeThatSidesWithTheOther(t *testing.T) {
-	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{
-		1: {Addr: "a1", Zone: "a"}, 2: {Addr: "a2", Zone: "a"}, 3: {Addr: "b", Zone: "b"}, 4: {Addr: "c", Zone: "c"},
-	}}
+	state := stateOf(map[string]cluster.Roles{"a1": cluster.AllRoles, "a2": cluster.AllRoles, "b": cluster.AllRoles, "c": cluster.AllRoles})
 	for _, neighbour := range []time.Duration{0, wrong} {
 		for _, order := range [][]string{{"a1", "a2", "b"}, {"a1", "b", "a2"}, {"b", "a1", "a2"}} {
 			b, offsets := newBallot(state), map[string]time.Duration{"a1": wrong, "a2": neighbour}
@@ -122,5 +120,22 @@ func TestATieOfTwoZonesIsBrokenOnlyByANodeThatSidesWithTheOther(t *testing.T) {
 				t.Errorf("in the order %v, with a neighbour that is %v fast, the bounds are %v and %v", order, neighbour, early, late)
 			}
 		}
+	}
+}
+
+// stateOf has nodes whose zones are the first letters of their addresses.
+func stateOf(nodes map[string]cluster.Roles) *cluster.State {
+	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}}
+	for addr, roles := range nodes {
+		state.Nodes[cluster.NodeID(len(state.Nodes))] = cluster.Node{Addr: addr, Zone: addr[:1], Roles: roles}
+	}
+	return state
+}
+
+func TestReplicasOfOneZoneTellTheTimeWithoutGatewaysElsewhere(t *testing.T) {
+	b := newBallot(stateOf(map[string]cluster.Roles{"a1": cluster.AllRoles, "a2": cluster.AllRoles, "b": cluster.RoleGateway, "c": cluster.RoleGateway}))
+	b.cast("a1", vote{})
+	if b.cast("a2", vote{}); !decisive(b.votes) {
+		t.Errorf("two replicas have %d votes", len(b.votes))
 	}
 }

@@ -8,7 +8,8 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-// minVotingZones is how many it takes to outvote one. In a cluster that has fewer left, each node votes for itself.
+// minVotingZones is how many it takes to outvote one. In a cluster whose replicas are in fewer, each node votes for itself,
+// so that those which can serve can also tell the time.
 const minVotingZones = 3
 
 // A ballot is the votes of one comparison, of which each zone has one. A tie of two is broken by a node that sides with the other zone.
@@ -23,7 +24,7 @@ type ballot struct {
 func newBallot(state *cluster.State) *ballot {
 	b, distinct := &ballot{zones: make(map[string]string, len(state.Nodes)), heard: map[string]vote{}, voted: map[string]vote{}}, map[string]bool{}
 	for _, n := range state.Nodes {
-		if b.zones[n.Addr] = n.Zone; !n.Dead && !n.Leaving {
+		if b.zones[n.Addr] = n.Zone; n.Works(cluster.RoleRefs) {
 			distinct[n.Zone] = true
 		}
 	}
