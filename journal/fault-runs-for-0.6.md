@@ -27,6 +27,8 @@ cores had a load of 200 to 380, and it withheld up to 6%. The disks were in memo
 | `one-zone` | The same | 8 | 59 | | Passed |
 | `lying-bucket`; `stories` | The same | 8 | 202; 122 | | Passed |
 | `fleet` | The same | 4 | 238 | | Passed |
+| `disasters` | The same | 8 | 226 | | Passed |
+| `both-formats-disasters` | The same | 4 | 281 | | Passed |
 
 ## `saved`, after a mend that ran out of time
 
