@@ -150,3 +150,36 @@ lived on. That it wrote to the image is inferred. Each cut now mounts a copy.
 | a5936b1a | 3, with `--disks` and 13 kinds | 5 | 5,445 | All 52 held |
 
 No run played every fault, and none had the later fixes of disks and clocks.
+
+## After the other broken promises
+
+### Testing from outside
+
+Five models tested from outside, and found 32 bugs. Three had an hour each, on the core, the clients and the operator's tools, and two had half an hour each on the fixes.
+
+| | Found | Brought in by a fix for 0.6 | Fixed | Narrowed or open |
+|---|---|---|---|---|
+| Losses | 4 | 0 | 3 | A later snapshot, if 0.5 wrote it or still runs |
+| Wrong answers | 9 | 1 | 6 | A fast clock's stamps in the log; counted pages; the fix of a dropped version |
+| Holes | 5 | 1 | 4 | A fast clock prolongs tokens and history |
+| Crashes | 1 | 0 | 1 | |
+| Other broken promises | 13 | 8 | 9 | [Three](bugs/finds-of-the-last-tester-of-fixes.md), and a flood past 256 logins |
+
+Those who fixed them found three more: a failed sync could destroy a database, a purge raced a worker, and [the caches went stale](bugs/caches-go-stale-on-a-filling-disk.md). All three are fixed.
+
+**No tester has tried** the fixes of the cache, the proxies, large pushes and mirrors; the openings of terms; the census and repair; the rest after long listings; the second fixes of clocks, statuses and pages; or failed syncs.
+The second fix of pages brought back a narrow wrong answer, which the first had refused along with much else.
+
+### Failed runs
+
+- CI refused the work on speed, since its disk had [too little room](bugs/caches-go-stale-on-a-filling-disk.md).
+- `TestTheCostOfAPushAndItsFetchesDoesNotRise` failed twice at a load of over 200: once by three calls to the cache where two are allowed, and once by allocations. It runs alone in the suite. Neither was traced.
+- `test/github` failed once in `webhooks_test.go`, while files were being deleted from the build cache. It passed on the merged code.
+- A test of offloading was merged while it failed, by a slip in its set-up, and mended three minutes later.
+- Four of six runs of `scripts/bench overload` and `bystander` were lost, since the two took the same ports.
+
+### Changed tests with no second reader
+
+[The second reading](#for-06) ends at `bba1b67d`, and leaves out the reader's own changes. After it, `TestAPageOfRefsThatIsAskedForByNumberSkipsNoneOrIsRefused` gave way to `github_ref_pages_test.go`,
+a test of rations was renamed, and the clock's fixtures gained roles. In the fault checker, `gentle` now accepts a late refusal if the record shows what overtook it, and a severed trunk may be deleted; we have no verdict on those.
+About 25 new tests were never seen to fail, and most new tests of the queue and the disks had no repeated run under the race detector.
