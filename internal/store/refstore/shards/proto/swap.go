@@ -81,7 +81,7 @@ func (s *SwapReply) Fields(c *message.Codec) {
 	message.List(c, 3, &s.Current, entryFields)
 	message.Nested(c, 4, &s.Watermark, fenceFields)
 	message.Int(c, 5, &s.Peer)
-	message.Bool(c, 6, &s.Rationed)
+	message.Bool(c, 8, &s.Rationed) // A MergeAnswer has those in between.
 }
 
 // Err returns what a final verdict means to the caller of refstore.Store's Swap.
